@@ -2,7 +2,7 @@
 
 use huddle_engine::{
     AccountList, Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics,
-    PendingJoin, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
+    PendingJoin, Phase, Request, Status, SubmissionId, SubmissionView,
 };
 use huddle_types::GroupId;
 use reqwest::{Method, RequestBuilder};
@@ -116,19 +116,24 @@ impl GroupClient {
         fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/deleted-group")).json(request)).await
     }
 
-    /// Waits, with no timeout, until a submission is no longer pending.
+    /// Waits, with no timeout, until a submission has a result or is withdrawn.
     pub async fn wait_for_outcome(&self, id: &SubmissionId) -> Result<SubmissionView> {
         loop {
             let submission = self.get_submission(id, WaitQuery { wait_ms: WaitQuery::MAX_WAIT_MS }).await?;
-            if submission.state != SubmissionState::Pending {
+            if !submission.is_in_progress() {
                 return Ok(submission);
             }
         }
     }
 
-    /// Returns the pending submissions, oldest first.
+    /// Returns the pending submissions that are not withdrawn, oldest first.
     pub async fn list_pending_submissions(&self) -> Result<Vec<SubmissionView>> {
         fetch_json(self.build_request(Method::GET, "/submissions")).await
+    }
+
+    /// Returns the submissions that the node will not execute and that have no result yet, oldest first.
+    pub async fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
+        fetch_json(self.build_request(Method::GET, "/submissions?state=withdrawn")).await
     }
 
     /// Returns the submissions that were never executed, oldest first.

@@ -173,9 +173,9 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Converts the answer to a [`Command::Submit`]. A submission that has failed counts as refused for its reason.
+    /// Converts the answer to a [`Command::Submit`]. A submission that has failed or was withdrawn counts as refused for its reason.
     pub fn from_submission(view: SubmissionView) -> Self {
-        if view.state != SubmissionState::Failed {
+        if view.state != SubmissionState::Failed && !view.is_withdrawn {
             return Self::Accepted(view.id);
         }
         Self::Failed {

@@ -9,7 +9,8 @@ use crate::SubmissionId;
 /// Result of a client call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a client call was refused. A refused call changes nothing, except with [`Error::NotSynced`].
+/// Why a client call was refused. A refused call changes nothing, except with [`Error::NotSynced`]. An error says nothing
+/// about what an earlier call with the same submission id did, on this store or on another.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
 pub enum Error {
@@ -49,18 +50,10 @@ pub enum Error {
     NotMember,
     #[error("this device can join with a ticket only after its leave as a member has finished; retry later")]
     LeavePending,
-    #[error("an earlier purchase at this stall went through, so this one was not paid; repeat it to pay again")]
-    AlreadyPaid,
     #[error(
         "a purchase at this vendor's stall {0} is pending and may be paid already; ask the vendor, and to pay again leave that stall first"
     )]
     PurchasePending(huddle_types::GroupId),
-    #[error("a later purchase at this stall replaced this one, which was not paid")]
-    Superseded,
-    #[error(
-        "it was waiting or had failed before the store was restored or lost, and was not executed; submit it with a new id"
-    )]
-    StoreRestored,
     #[error(
         "the node cannot tell whether {0} joined or left before or after the split was requested, so nobody was asked to pay; submit it with a new id to split among the present members, or list the participants"
     )]
@@ -168,10 +161,7 @@ impl Error {
             Self::NotMember => ("not_member", ErrorClass::Conflict),
             Self::LeavePending => ("leave_pending", ErrorClass::Retryable),
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
-            Self::AlreadyPaid => ("already_paid", ErrorClass::Conflict),
-            Self::Superseded => ("superseded", ErrorClass::Conflict),
             Self::AmbiguousParticipants(_) => ("ambiguous_participants", ErrorClass::Conflict),
-            Self::StoreRestored => ("store_restored", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),

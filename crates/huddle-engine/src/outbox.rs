@@ -1,44 +1,50 @@
 //! This account's entries from submission until each has a result.
+//!
+//! Invariant: only an entry in the log gives a request a result. A store adds one fact about itself: that none of its
+//! signatures can apply the request. Such a request is *withdrawn*, and has no effect on any other.
+//!
+//! ```text
+//! Queued ---------> Signed ---> result
+//!    |               ^   ^
+//!    v          Void |   | Void, with the account's next entry
+//! Refused -----------+   |
+//!    +----------> Withdrawal
+//! ```
+
+mod client_request;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_store::{Direction, Result as StoreResult, Store};
+use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
-    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Hash, Nonce, Operation, Payload, PublicKey,
+    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Nonce, Operation, Payload, Position, PublicKey,
     Rejection, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::tables::{CANCELLATIONS, EXPIRIES, OUTBOX, SENT_DRAW_ENDS};
+pub(crate) use self::client_request::ClientRequest;
+use self::withdrawals::{Withdrawal, Withdrawals};
 use crate::{Request, SubmissionId};
 
 /// Numbers submissions in the order of their arrival.
 pub(crate) type SubmissionIndex = u64;
 
-/// What a client asked for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClientRequest {
-    pub id: SubmissionId,
-    pub request: Request,
-}
+const SUBMISSIONS: Table<SubmissionIndex, Submission> = Table::new("engine.submissions");
+/// The submissions of a group before version 5, which never change.
+const ARCHIVED_SUBMISSIONS: Table<SubmissionIndex, (Option<ClientRequest>, Option<Assignment>)> =
+    Table::new("engine.outbox");
+/// By ticket key, the end of the draws for this group that may have left the device and are not in [`SUBMISSIONS`].
+const SENT_DRAW_ENDS: Table<(), BTreeMap<PublicKey, Amount>> = Table::new("engine.sent_draw_ends");
 
-impl ClientRequest {
-    /// Returns the tag by which the request's entry is found in the log after the store is lost. A purchase has the tag of
-    /// its transfer, so a repetition with another ticket or timeout is recognized too.
-    pub fn compute_tag(&self) -> EntryTag {
-        Self { id: self.id.clone(), request: self.request.clone().into_plain_form() }.compute_exact_tag()
-    }
-
-    /// Returns the tag of the request with all its terms, which is the one that release 0.2 gave to a purchase.
-    pub fn compute_exact_tag(&self) -> EntryTag {
-        EntryTag(Hash::compute("huddle/submission", self).truncate())
-    }
-}
+/// Limits how much the voids of withdrawn requests enlarge one run of entries.
+const MAX_VOIDS_PER_RUN: usize = 16;
 
 /// Returns whether `entry` was rejected only because it was signed against an older ledger. It is not its request's result.
 pub(crate) fn is_outdated_attempt(entry: &EntryRecord) -> bool {
     matches!(entry.rejection, Some(Rejection::AccountArchived | Rejection::StaleRefund))
+        && !matches!(entry.operation, Operation::Void { .. })
 }
 
 /// A point in an account's sequence of entries.
@@ -73,13 +79,33 @@ impl Assignment {
     }
 }
 
-/// An entry with no result yet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Submission {
-    /// `None` for a membership entry, which the engine derives from its own state.
-    pub client: Option<ClientRequest>,
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum State {
+    /// It may get a nonce.
+    Queued,
+    /// It must not execute, and will be voided or withdrawn. Clients do not see that yet.
+    Refused(Rejection),
     /// It is synced before it leaves the device, and changes only once it can no longer execute.
-    assignment: Option<Assignment>,
+    Signed {
+        assignment: Assignment,
+        /// Why the request must not be signed again if it loses its nonce.
+        refusal: Option<Rejection>,
+    },
+}
+
+/// An entry with no result yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Submission {
+    /// `None` for an entry that the engine derives from its own state: a membership entry, or the `Void` of a withdrawal.
+    client: Option<ClientRequest>,
+    state: State,
+    expiry: Option<Expiry>,
+}
+
+impl Submission {
+    fn get_assignment(&self) -> Option<&Assignment> {
+        if let State::Signed { assignment, .. } = &self.state { Some(assignment) } else { None }
+    }
 }
 
 /// When a payment lapses, by this device's wall clock.
@@ -97,43 +123,33 @@ impl Expiry {
     }
 }
 
-/// Why a request must not be signed. It fails once the node knows that no other store has executed it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Cancellation {
-    /// A purchase that was pending together with it has been applied.
-    AlreadyPaid,
-    /// It comes from a backup, and a later state of the store may have reported it as failed.
-    StoreRestored,
-    /// A purchase at another stall of the same vendor has replaced it.
-    Superseded,
-}
-
 #[derive(Default)]
 pub(crate) struct Outbox {
     submissions: BTreeMap<SubmissionIndex, Submission>,
-    /// Keeps the element of a removed submission until [`Self::save_changes`].
-    expiries: BTreeMap<SubmissionIndex, Expiry>,
-    /// Like `expiries`, it keeps the element of a removed submission.
-    cancellations: BTreeMap<SubmissionIndex, Cancellation>,
+    withdrawals: Withdrawals,
     /// The row of [`SENT_DRAW_ENDS`]. Any draw on a ticket that it lacks may have left the device.
     sent_draw_ends: BTreeMap<PublicKey, Amount>,
     saved_draw_ends: BTreeMap<PublicKey, Amount>,
     by_id: BTreeMap<SubmissionId, SubmissionIndex>,
     by_nonce: BTreeMap<Nonce, SubmissionIndex>,
     unassigned: BTreeSet<SubmissionIndex>,
+    expiring: BTreeSet<SubmissionIndex>,
     /// The indices whose stored value is out of date.
     changed: BTreeSet<SubmissionIndex>,
     next_index: SubmissionIndex,
+    assignment_count: u64,
 }
 
 impl Outbox {
     pub fn load(store: &Store) -> StoreResult<Self> {
-        let mut outbox = Self::default();
-        for (index, submission) in store.read_rows(&OUTBOX, .., Direction::Ascending, usize::MAX)? {
+        let mut outbox = Self { withdrawals: Withdrawals::load(store)?, ..Self::default() };
+        for (index, row) in store.read_rows(&ARCHIVED_SUBMISSIONS, .., Direction::Ascending, usize::MAX)? {
+            let state = row.1.map_or(State::Queued, |assignment| State::Signed { assignment, refusal: None });
+            outbox.insert_submission(index, Submission { client: row.0, state, expiry: None });
+        }
+        for (index, submission) in store.read_rows(&SUBMISSIONS, .., Direction::Ascending, usize::MAX)? {
             outbox.insert_submission(index, submission);
         }
-        outbox.expiries.extend(store.read_rows(&EXPIRIES, .., Direction::Ascending, usize::MAX)?);
-        outbox.cancellations.extend(store.read_rows(&CANCELLATIONS, .., Direction::Ascending, usize::MAX)?);
         outbox.sent_draw_ends = store.get_row(&SENT_DRAW_ENDS, &())?.unwrap_or_default();
         outbox.saved_draw_ends = outbox.sent_draw_ends.clone();
         outbox.changed.clear();
@@ -143,52 +159,152 @@ impl Outbox {
     /// Adds a submission that has no nonce yet.
     pub fn push_submission(&mut self, client: Option<ClientRequest>) -> SubmissionIndex {
         let index = self.next_index;
-        self.insert_submission(index, Submission { client, assignment: None });
+        self.insert_submission(index, Submission { client, state: State::Queued, expiry: None });
         index
     }
 
     fn insert_submission(&mut self, index: SubmissionIndex, submission: Submission) {
         self.by_id.extend(submission.client.as_ref().map(|client| (client.id.clone(), index)));
-        match &submission.assignment {
+        match submission.get_assignment() {
             Some(assignment) => drop(self.by_nonce.insert(assignment.previous.nonce, index)),
             None => drop(self.unassigned.insert(index)),
         }
+        self.expiring.extend(submission.expiry.map(|_| index));
         self.submissions.insert(index, submission);
         self.changed.insert(index);
         self.next_index = self.next_index.max(index + 1);
     }
 
-    /// Removes a submission whose entry may have left the device.
-    pub fn remove_submission(&mut self, index: SubmissionIndex) -> Option<Submission> {
+    fn take_submission(&mut self, index: SubmissionIndex) -> Option<Submission> {
         let submission = self.submissions.remove(&index)?;
         if let Some(client) = &submission.client {
             self.by_id.remove(&client.id);
         }
-        if let Some(assignment) = &submission.assignment {
+        if let Some(assignment) = submission.get_assignment() {
             self.by_nonce.remove(&assignment.previous.nonce);
             for draw in assignment.operation.get_draws() {
                 self.sent_draw_ends.entry(draw.ticket.key).and_modify(|end| *end = draw.range.end.max(*end));
             }
         }
         self.unassigned.remove(&index);
+        self.expiring.remove(&index);
         self.changed.insert(index);
         Some(submission)
     }
 
+    /// Removes a submission whose entry may have left the device, and returns its request.
+    pub fn remove_submission(&mut self, index: SubmissionIndex) -> Option<ClientRequest> {
+        self.take_submission(index)?.client
+    }
+
     /// Makes `operation` the entry of submission `index`, after all assigned ones. `head` is the account's in the ledger.
     pub fn assign_nonce(&mut self, index: SubmissionIndex, head: ChainHead, operation: Operation) {
+        let tag = self.get_request(index).map_or(EntryTag::NONE, ClientRequest::compute_tag);
+        self.assign_entry(index, head, tag, operation);
+    }
+
+    fn assign_entry(&mut self, index: SubmissionIndex, head: ChainHead, tag: EntryTag, operation: Operation) {
         let previous = self.iter_assignments(head.nonce).next_back().map_or(head, Assignment::compute_head);
-        if let Some(Submission { client, .. }) = self.remove_submission(index) {
-            let tag = client.as_ref().map_or(EntryTag::NONE, ClientRequest::compute_tag);
-            let assignment = Some(Assignment { previous, tag, operation });
-            self.insert_submission(index, Submission { client, assignment });
+        let Some(Submission { client, state, expiry }) = self.take_submission(index) else { return };
+        let refusal = if let Operation::Void { reason } = operation { Some(reason) } else { None };
+        assert!(matches!(state, State::Queued) || refusal.is_some(), "submission {index} may only be voided");
+        let state = State::Signed { assignment: Assignment { previous, tag, operation }, refusal };
+        self.insert_submission(index, Submission { client, state, expiry: expiry.filter(|_| refusal.is_none()) });
+        self.assignment_count += 1;
+    }
+
+    /// Returns a number that rises with each nonce that is assigned.
+    pub fn get_assignment_count(&self) -> u64 {
+        self.assignment_count
+    }
+
+    /// Takes the nonce from a request, or drops an entry that has none.
+    fn revoke_nonce(&mut self, index: SubmissionIndex) {
+        if let Some(Submission { client: client @ Some(_), state: State::Signed { refusal, .. }, expiry }) =
+            self.take_submission(index)
+        {
+            let state = refusal.map_or(State::Queued, State::Refused);
+            self.insert_submission(index, Submission { client, state, expiry });
         }
     }
 
-    /// Takes the nonce from a request, or drops a membership entry.
-    fn revoke_nonce(&mut self, index: SubmissionIndex) {
-        if let Some(client) = self.remove_submission(index).and_then(|submission| submission.client) {
-            self.insert_submission(index, Submission { client: Some(client), assignment: None });
+    /// Keeps submission `index` from getting a nonce, or another one, except for a `Void`. The first `reason` prevails.
+    pub fn refuse_request(&mut self, index: SubmissionIndex, reason: Rejection) {
+        match self.submissions.get_mut(&index).map(|submission| &mut submission.state) {
+            Some(state @ State::Queued) => *state = State::Refused(reason),
+            Some(State::Signed { refusal: refusal @ None, .. }) => *refusal = Some(reason),
+            _ => return,
+        }
+        self.changed.insert(index);
+    }
+
+    /// Refuses the purchases that have no nonce, because the purchase `applied` was pending together with them.
+    pub fn refuse_second_attempts(&mut self, applied: &Request) {
+        let applied = applied.clone().into_plain_form();
+        for index in self.list_unsigned_purchases() {
+            let request = self.get_request(index).map(|client| client.request.clone().into_plain_form());
+            let is_repetition = request.as_ref() == Some(&applied);
+            let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
+            self.refuse_request(index, reason);
+        }
+    }
+
+    pub fn list_unsigned_purchases(&self) -> Vec<SubmissionIndex> {
+        self.iter_unassigned().filter(|(_, client)| client.request.is_purchase()).map(|(index, _)| index).collect()
+    }
+
+    /// Returns why submission `index`, which has no nonce, must not execute at the wall-clock time `now_ms`.
+    pub fn find_refusal(&self, index: SubmissionIndex, now_ms: TimestampMs) -> Option<Rejection> {
+        let submission = self.submissions.get(&index)?;
+        if let State::Refused(reason) = submission.state {
+            return Some(reason);
+        }
+        let is_purchase =
+            |index: &SubmissionIndex| self.get_request(*index).is_some_and(|each| each.request.is_purchase());
+        if is_purchase(&index) && self.expiring.range(index + 1..).any(is_purchase) {
+            return Some(Rejection::Superseded);
+        }
+        self.has_lapsed(index, now_ms).then_some(Rejection::Lapsed)
+    }
+
+    pub fn has_lapsed(&self, index: SubmissionIndex, now_ms: TimestampMs) -> bool {
+        self.get_expiry(index).is_some_and(|expiry| expiry.get_remaining_time(now_ms).is_zero())
+    }
+
+    /// Removes submission `index`, whose entry must be absent or unable to apply, and returns its request's withdrawal.
+    pub fn withdraw_submission(
+        &mut self,
+        index: SubmissionIndex,
+        reason: Rejection,
+        unix_time_ms: TimestampMs,
+        log_length: Position,
+    ) -> Option<Withdrawal> {
+        let withdrawal = Withdrawal { client: self.remove_submission(index)?, reason, unix_time_ms, log_length };
+        self.withdrawals.insert(withdrawal.clone());
+        Some(withdrawal)
+    }
+
+    pub fn get_withdrawals(&self) -> &Withdrawals {
+        &self.withdrawals
+    }
+
+    /// Records that the request with `tag` has a result, and returns it if it was withdrawn.
+    pub fn resolve_withdrawal(&mut self, tag: EntryTag) -> Option<ClientRequest> {
+        self.withdrawals.resolve_tag(tag)
+    }
+
+    /// Drops the resolved withdrawals except those for which `is_unreported` holds.
+    pub fn prune_withdrawals(&mut self, is_unreported: impl Fn(&SubmissionId) -> bool) {
+        self.withdrawals.retain_resolved(is_unreported);
+    }
+
+    /// Assigns a `Void` to withdrawn requests that have none. No entry of the account below `head` may be unknown.
+    pub fn void_withdrawn_requests(&mut self, head: ChainHead) {
+        let has_void = |tag| self.iter_assignments(0).any(|assignment| assignment.tag == tag);
+        let unvoided = self.withdrawals.iter_unresolved().filter(|&(tag, _)| !has_void(tag)).take(MAX_VOIDS_PER_RUN);
+        for (tag, reason) in Vec::from_iter(unvoided.map(|(tag, withdrawal)| (tag, withdrawal.reason))) {
+            let index = self.push_submission(None);
+            self.assign_entry(index, head, tag, Operation::Void { reason });
         }
     }
 
@@ -202,21 +318,21 @@ impl Outbox {
     pub fn withdraw_request(&mut self, id: &SubmissionId) -> bool {
         let Some(&index) = self.by_id.get(id) else { return false };
         let sent_draw_ends = self.sent_draw_ends.clone();
-        if let Some(assignment) = self.remove_submission(index).and_then(|submission| submission.assignment) {
+        if let Some(Submission { state: State::Signed { assignment, .. }, .. }) = self.take_submission(index) {
             self.revoke_nonces_from(assignment.previous.nonce);
         }
         self.sent_draw_ends = sent_draw_ends;
         true
     }
 
-    /// Records that a later state of this store may have existed. It may have sent any draw, and failed any request that
-    /// had no nonce or that lapses. A deposit that only awaits an earlier one has a known payee, so it cannot have failed.
+    /// Records that a later state of this store may have existed. It may have sent any draw, and withdrawn any request
+    /// that had no nonce or that lapses, except a deposit that only awaits an earlier one, whose payee is known.
     pub fn handle_rollback(&mut self) {
         self.sent_draw_ends.clear();
-        for index in Vec::from_iter(self.unassigned.iter().chain(self.expiries.keys()).copied()) {
+        for index in Vec::from_iter(self.unassigned.iter().chain(&self.expiring).copied()) {
             match self.get_request(index).map(|client| &client.request) {
                 Some(Request::Deposit { account, .. }) if self.has_issuer_deposit(0, account) => {}
-                _ => self.cancel_request(index, Cancellation::StoreRestored),
+                _ => self.refuse_request(index, Rejection::StoreRestored),
             }
         }
     }
@@ -239,9 +355,9 @@ impl Outbox {
     /// for another entry, or for an [outdated attempt](is_outdated_attempt), becomes unassigned again.
     pub fn complete_entry(&mut self, entry: &EntryRecord) -> Option<ClientRequest> {
         let index = *self.by_nonce.get(&entry.nonce)?;
-        let assignment = self.submissions[&index].assignment.as_ref()?;
+        let assignment = self.submissions[&index].get_assignment()?;
         if (assignment.tag, &assignment.operation) == (entry.tag, &entry.operation) && !is_outdated_attempt(entry) {
-            return self.remove_submission(index)?.client;
+            return self.remove_submission(index);
         }
         self.revoke_nonce(index);
         None
@@ -250,9 +366,10 @@ impl Outbox {
     /// Drops the membership entries below the account's `head`, whose results the ledger's state already shows. If the
     /// remaining entries do not continue from `head` they can never execute: revokes their nonces and returns true.
     pub fn advance_to_head(&mut self, head: ChainHead) -> bool {
-        let executed = self.by_nonce.range(..head.nonce).map(|(_, &index)| index);
-        let indices: Vec<_> = executed.filter(|index| self.submissions[index].client.is_none()).collect();
-        for index in indices {
+        let is_untagged = |index: &SubmissionIndex| {
+            self.submissions[index].get_assignment().is_some_and(|assignment| assignment.tag == EntryTag::NONE)
+        };
+        for index in Vec::from_iter(self.by_nonce.range(..head.nonce).map(|(_, &index)| index).filter(is_untagged)) {
             self.remove_submission(index);
         }
         let has_diverged = self.iter_assignments(head.nonce).next().is_some_and(|next| next.previous != head);
@@ -274,39 +391,30 @@ impl Outbox {
 
     /// Makes submission `index` lapse at `expiry`, unless it has one. Returns the one that it has now.
     pub fn get_or_insert_expiry(&mut self, index: SubmissionIndex, expiry: Expiry) -> Expiry {
-        *self.expiries.entry(index).or_insert_with(|| {
+        let Some(submission) = self.submissions.get_mut(&index) else { return expiry };
+        if self.expiring.insert(index) {
             self.changed.insert(index);
-            expiry
-        })
-    }
-
-    /// Keeps submission `index` from getting a nonce, or another one.
-    pub fn cancel_request(&mut self, index: SubmissionIndex, cancellation: Cancellation) {
-        self.cancellations.entry(index).or_insert(cancellation);
-        self.changed.insert(index);
-    }
-
-    pub fn get_cancellation(&self, index: SubmissionIndex) -> Option<Cancellation> {
-        self.cancellations.get(&index).copied()
+        }
+        *submission.expiry.get_or_insert(expiry)
     }
 
     pub fn get_expiry(&self, index: SubmissionIndex) -> Option<Expiry> {
-        self.expiries.get(&index).copied()
+        self.submissions.get(&index)?.expiry
     }
 
     pub fn has_expiry(&self, index: SubmissionIndex) -> bool {
-        self.expiries.contains_key(&index)
+        self.expiring.contains(&index)
     }
 
     /// Iterates over the requests that lapse, oldest first, each with whether it has a nonce.
     pub fn iter_expiring(&self) -> impl DoubleEndedIterator<Item = (SubmissionIndex, &Request, Expiry, bool)> {
-        self.expiries.iter().filter_map(|(&index, &expiry)| {
-            Some((index, &self.get_request(index)?.request, expiry, !self.unassigned.contains(&index)))
+        self.expiring.iter().filter_map(|&index| {
+            Some((index, &self.get_request(index)?.request, self.get_expiry(index)?, !self.unassigned.contains(&index)))
         })
     }
 
     fn iter_assignments(&self, first_nonce: Nonce) -> impl DoubleEndedIterator<Item = &Assignment> {
-        self.by_nonce.range(first_nonce..).filter_map(|(_, index)| self.submissions[index].assignment.as_ref())
+        self.by_nonce.range(first_nonce..).filter_map(|(_, index)| self.submissions[index].get_assignment())
     }
 
     /// Iterates over the assigned operations from `first_nonce` on.
@@ -342,7 +450,7 @@ impl Outbox {
         self.submissions.get(&index)?.client.as_ref()
     }
 
-    /// Iterates over the client requests, oldest first.
+    /// Iterates over the client requests that are not withdrawn, oldest first.
     pub fn iter_requests(&self) -> impl Iterator<Item = &ClientRequest> {
         self.submissions.values().filter_map(|submission| submission.client.as_ref())
     }
@@ -356,22 +464,18 @@ impl Outbox {
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.changed.is_empty()
+        !self.changed.is_empty() || self.withdrawals.has_changes()
     }
 
     /// Writes the changes since the last call to `store`, without committing.
     pub fn save_changes(&mut self, store: &mut Store) {
         for index in std::mem::take(&mut self.changed) {
-            if let Some(submission) = self.submissions.get(&index) {
-                store.put_row(&OUTBOX, &index, submission);
-                self.expiries.get(&index).inspect(|expiry| store.put_row(&EXPIRIES, &index, expiry));
-                self.cancellations.get(&index).inspect(|value| store.put_row(&CANCELLATIONS, &index, value));
-            } else {
-                store.delete_row(&OUTBOX, &index);
-                self.expiries.remove(&index).inspect(|_| store.delete_row(&EXPIRIES, &index));
-                self.cancellations.remove(&index).inspect(|_| store.delete_row(&CANCELLATIONS, &index));
+            match self.submissions.get(&index) {
+                Some(submission) => store.put_row(&SUBMISSIONS, &index, submission),
+                None => store.delete_row(&SUBMISSIONS, &index),
             }
         }
+        self.withdrawals.save_changes(store);
         if self.saved_draw_ends != self.sent_draw_ends {
             self.saved_draw_ends = self.sent_draw_ends.clone();
             store.put_row(&SENT_DRAW_ENDS, &(), &self.sent_draw_ends);

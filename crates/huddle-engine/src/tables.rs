@@ -1,17 +1,14 @@
 //! What the engine keeps in the store.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use huddle_store::Table;
 use huddle_types::{
-    Amount, CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Nonce, Position, PublicKey, RosterPin,
-    VoterId,
+    CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Nonce, Position, PublicKey, RosterPin, VoterId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
-use crate::outbox::{Cancellation, Expiry, Submission, SubmissionIndex};
 use crate::signer::{Signer, SignerExtension};
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
@@ -19,13 +16,6 @@ pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const SIGNER_EXTENSION: Table<(), SignerExtension> = Table::new("engine.signer_extension");
 /// The voter id that this store held, with no signed renewal, when its device was retired.
 pub(crate) const RETIRED_VOTER: Table<(), VoterId> = Table::new("engine.retired_voter");
-pub(crate) const OUTBOX: Table<SubmissionIndex, Submission> = Table::new("engine.outbox");
-/// When the payments in [`OUTBOX`] lapse.
-pub(crate) const EXPIRIES: Table<SubmissionIndex, Expiry> = Table::new("engine.expiries");
-/// Why requests in [`OUTBOX`] must not be signed.
-pub(crate) const CANCELLATIONS: Table<SubmissionIndex, Cancellation> = Table::new("engine.cancellations");
-/// By ticket key, the end of the draws for this group that may have left the device and are not in [`OUTBOX`].
-pub(crate) const SENT_DRAW_ENDS: Table<(), BTreeMap<PublicKey, Amount>> = Table::new("engine.sent_draw_ends");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].
@@ -65,7 +55,7 @@ pub(crate) struct LocalState {
 /// How a submission ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    /// Not stored for [`Request::Transfer`], which the log record restates.
+    /// Not stored for a [`Request::Transfer`] that its log record restates.
     Final {
         request: Request,
     },

@@ -77,9 +77,14 @@ impl HuddleGroup {
         self.read_engine(|engine| engine.get_submission(&id))
     }
 
-    /// Lists the pending submissions, oldest first.
+    /// Lists the pending submissions that are not withdrawn, oldest first.
     pub fn list_pending_submissions(&self) -> Result<Vec<SubmissionView>> {
         self.read_engine(|engine| Ok(engine.list_pending_submissions()))
+    }
+
+    /// Lists the submissions that this device will not execute and that have no result yet, oldest first.
+    pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.read_engine(Engine::list_withdrawn_submissions)
     }
 
     /// Lists the latest submissions that ended without a position in the log.
@@ -87,7 +92,7 @@ impl HuddleGroup {
         self.read_engine(Engine::list_failed_submissions)
     }
 
-    /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
+    /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
     /// Neither the timeout nor cancelling the wait cancels the submission.
     #[uniffi::method(default(timeout_ms = None))]
     pub async fn wait_for_submission(&self, id: SubmissionId, timeout_ms: Option<u32>) -> Result<SubmissionView> {

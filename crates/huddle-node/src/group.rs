@@ -7,8 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use huddle_engine::{
-    Engine, Notification, Phase, PriceCodeView, Request, StallView, Status, SubmissionId, SubmissionState,
-    SubmissionView,
+    Engine, Notification, Phase, PriceCodeView, Request, StallView, Status, SubmissionId, SubmissionView,
 };
 use huddle_types::{GroupId, Instant, Invite, Item, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
@@ -71,12 +70,9 @@ impl Stalls {
             stall.drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?;
         }
         for stall in &stalls {
-            match stall.read(|engine, _| Ok(engine.get_submission(id)?.state)) {
-                Ok(SubmissionState::Pending | SubmissionState::Applied) => {
-                    return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: stall.get_id() });
-                }
-                Ok(_)
-                | Err(Error::Engine(huddle_engine::Error::UnknownSubmission(_)) | Error::GroupUnavailable { .. }) => {}
+            match stall.read(|engine, _| engine.may_have_applied(id)) {
+                Ok(true) => return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: stall.get_id() }),
+                Ok(false) | Err(Error::GroupUnavailable { .. }) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -278,12 +274,10 @@ impl Group {
         self.wait_until(|engine| Ok(Some(engine.get_phase()).filter(|&phase| is_expected(phase)))).await
     }
 
-    /// Waits until the submission `id` is no longer pending, which takes indefinitely long without a quorum.
+    /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
     pub async fn wait_for_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        self.wait_until(|engine| {
-            Ok(Some(engine.get_submission(id)?).filter(|submission| submission.state != SubmissionState::Pending))
-        })
-        .await
+        self.wait_until(|engine| Ok(Some(engine.get_submission(id)?).filter(|submission| !submission.is_in_progress())))
+            .await
     }
 
     pub(crate) fn handle_frames(&self, frames: &[Frame]) {

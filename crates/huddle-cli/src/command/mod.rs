@@ -96,9 +96,12 @@ enum Command {
     /// List the submissions that are not final yet
     #[command(after_help = "Example:\n  huddle pending --json")]
     Pending {
-        /// List instead the submissions that were never executed
+        /// List instead the submissions that can never be executed, because the group ended first
         #[arg(long)]
         failed: bool,
+        /// List instead the submissions that this device will not send, and that have no result yet
+        #[arg(long, conflicts_with = "failed")]
+        withdrawn: bool,
     },
     /// Show what the node is doing and whether the group has a quorum
     #[command(after_help = "Example:\n  huddle status --group \"Camp kitty\"")]
@@ -187,8 +190,9 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Wait(command) => command.run(context).await,
         Command::Balance(timeout) => query::show_balance(context, timeout).await,
         Command::History(command) => command.run(context).await,
-        Command::Pending { failed: true } => submission::list_failed_submissions(context).await,
-        Command::Pending { failed: false } => submission::list_pending_submissions(context).await,
+        Command::Pending { failed: true, .. } => submission::list_failed_submissions(context).await,
+        Command::Pending { withdrawn: true, .. } => submission::list_withdrawn_submissions(context).await,
+        Command::Pending { .. } => submission::list_pending_submissions(context).await,
         Command::Status => query::show_status(context).await,
         Command::Members => query::list_members(context).await,
         Command::Groups => query::list_groups(context).await,

@@ -79,12 +79,14 @@ impl WaitOptions {
         self.report_pending(group, &status, &status, text)
     }
 
-    /// Waits for the outcome of `submission`, and prints it or `description` with the outcome.
-    pub async fn report_outcome(
+    /// Waits for the outcome of `submission`, and prints it or `description` with the outcome. If
+    /// `is_id_generated`, no other store has the id, so a withdrawal is final unless this store was restored since.
+    async fn report_outcome(
         self,
         group: &GroupContext,
         submission: SubmissionView,
         description: &str,
+        is_id_generated: bool,
     ) -> Result<()> {
         let id = submission.id.clone();
         let is_archive = group.status.phase == Phase::Archived;
@@ -103,6 +105,21 @@ impl WaitOptions {
                     text += &format!(" Order {}.", format_order_number(position));
                 }
                 group.output.print_value(&submission, text)
+            }
+            SubmissionState::Pending if submission.is_withdrawn => {
+                let code = submission.reason.as_deref().unwrap_or_default();
+                if is_id_generated && code != Rejection::StoreRestored.get_code() {
+                    let text = format!("Not sent: {description}. Reason: {}", describe_reason(&submission));
+                    group.output.print_value(&submission, text)?;
+                    return Err(Unsuccessful::Rejected.into());
+                }
+                let text = format!(
+                    "Withdrawn, not final: {description}. Reason: {}.\nThis device will not send it. It takes effect only \
+                     if the id {id} was also used on another device, or before this one's data was lost or restored.",
+                    format_code(&code)
+                );
+                group.output.print_value(&submission, text)?;
+                if self.no_wait { Ok(()) } else { Err(Unsuccessful::Pending.into()) }
             }
             SubmissionState::Pending => {
                 let status = read_latest_status(group).await;
@@ -197,9 +214,19 @@ impl SubmitOptions {
             self.wait.run_before_submission(status).await;
             prefix = read_latest_status(group).await.new_id_prefix;
         }
-        let options = Self { id: Some(self.select_id(&prefix.unwrap_or_default())?), ..self };
+        let options = Self { id: Some(self.select_id(&prefix.unwrap_or_default())?), wait: self.wait };
         let submission = options.send_with_id(async |id| group.client.submit(&id, request).await).await?;
-        self.wait.report_outcome(group, submission, description).await
+        self.report_outcome(group, submission, description).await
+    }
+
+    /// Waits for the outcome of `submission`, which was sent with these options, and prints it.
+    pub async fn report_outcome(
+        &self,
+        group: &GroupContext,
+        submission: SubmissionView,
+        description: &str,
+    ) -> Result<()> {
+        self.wait.report_outcome(group, submission, description, self.id.is_none()).await
     }
 
     /// Returns the `--id`, or else a random id that starts with `prefix`.
@@ -262,7 +289,7 @@ impl WaitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let submission = group.client.get_submission(&self.id, Default::default()).await?;
-        self.wait.report_outcome(&group, submission, &format!("submission {}", self.id)).await
+        self.wait.report_outcome(&group, submission, &format!("submission {}", self.id), false).await
     }
 }
 
@@ -285,11 +312,26 @@ pub async fn list_pending_submissions(context: &Context) -> Result<()> {
 
 pub async fn list_failed_submissions(context: &Context) -> Result<()> {
     let group = context.connect_group().await?;
-    let (submissions, members) = (group.client.list_failed_submissions().await?, group.client.list_members().await?);
-    let rows = submissions.iter().map(|view| {
-        [view.id.to_string(), describe_request(&group, &members, &[], &view.request), describe_reason(view)]
-    });
-    context.output.print_value(&submissions, format_table(&["ID", "REQUEST", "REASON"], rows))
+    print_reasons(&group, &group.client.list_failed_submissions().await?, describe_reason).await
+}
+
+pub async fn list_withdrawn_submissions(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    // A reason's full text may say that nothing was paid.
+    let format_reason = |view: &SubmissionView| format_code(&view.reason.as_deref().unwrap_or_default());
+    print_reasons(&group, &group.client.list_withdrawn_submissions().await?, format_reason).await
+}
+
+async fn print_reasons(
+    group: &GroupContext,
+    submissions: &[SubmissionView],
+    format_reason: fn(&SubmissionView) -> String,
+) -> Result<()> {
+    let members = group.client.list_members().await?;
+    let rows = submissions
+        .iter()
+        .map(|view| [view.id.to_string(), describe_request(group, &members, &[], &view.request), format_reason(view)]);
+    group.output.print_value(&submissions, format_table(&["ID", "REQUEST", "REASON"], rows))
 }
 
 fn describe_prerequisite(reason: WaitReason) -> &'static str {
@@ -304,11 +346,7 @@ fn describe_prerequisite(reason: WaitReason) -> &'static str {
 
 fn describe_reason(submission: &SubmissionView) -> String {
     let code = submission.reason.as_deref().unwrap_or_default();
-    let error = [Error::AlreadyPaid, Error::Superseded, Error::StoreRestored, Error::TicketUnconfirmed]
-        .into_iter()
-        .find(|error| error.get_code() == code);
     (serde_plain::from_str::<Rejection>(code).ok().map(|reason| reason.to_string()))
-        .or(error.map(|error| error.to_string()))
         .or_else(|| submission.failure_message.clone())
         .unwrap_or_else(|| format_code(&code))
 }

@@ -226,5 +226,5 @@ async fn report_submission(
     let status = client.select_group(accepted.group_id).get_status().await;
     let status = anyhow::Context::with_context(status, || describe_unknown_outcome(&accepted.submission.id))?;
     let group = GroupContext::new(context, client, status)?;
-    options.wait.report_outcome(&group, accepted.submission, description).await
+    options.report_outcome(&group, accepted.submission, description).await
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use axum::extract::State;
 use huddle_api::WaitQuery;
-use huddle_engine::{Request, SubmissionId, SubmissionState, SubmissionView};
+use huddle_engine::{Request, SubmissionId, SubmissionView};
 use huddle_node::{Group, Node};
 use huddle_types::GroupId;
 use serde::Deserialize;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -23,12 +23,23 @@ struct SubmissionPath {
     id: SubmissionId,
 }
 
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ListedState {
+    #[default]
+    Pending,
+    Withdrawn,
+    Failed,
+}
+
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct ListQuery {
-    /// `pending`, which is the default, or `failed`.
-    state: Option<SubmissionState>,
+    /// `pending`, which is the default and omits the withdrawn ones, `withdrawn` or `failed`. The entries hold the rest.
+    #[serde(default)]
+    #[param(inline)]
+    state: ListedState,
 }
 
 pub fn build_routes() -> OpenApiRouter<Node> {
@@ -98,22 +109,18 @@ async fn find_deleted_submission(
     Ok(Json(node.find_deleted_submission(group.get_id(), path.id, request)?))
 }
 
-/// List the pending or the failed submissions, oldest first
+/// List the pending, withdrawn or failed submissions, oldest first
 #[utoipa::path(get, path = "/v1/groups/{group_id}/submissions", tag = "submissions", params(GroupPath, ListQuery),
     responses((status = OK, body = Vec<SubmissionView>)))]
 async fn list_submissions(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<ListQuery>,
 ) -> ApiResult<Json<Vec<SubmissionView>>> {
-    Ok(Json(match query.state.unwrap_or(SubmissionState::Pending) {
-        SubmissionState::Pending => group.read(|engine, _| Ok(engine.list_pending_submissions()))?,
-        SubmissionState::Failed => group.read(|engine, _| engine.list_failed_submissions())?,
-        _ => {
-            return Err(ApiError::from_invalid_argument(
-                "state must be pending or failed; the entries hold the other results",
-            ));
-        }
-    }))
+    Ok(Json(group.read(|engine, _| match query.state {
+        ListedState::Pending => Ok(engine.list_pending_submissions()),
+        ListedState::Withdrawn => engine.list_withdrawn_submissions(),
+        ListedState::Failed => engine.list_failed_submissions(),
+    })?))
 }
 
 pub(super) fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {

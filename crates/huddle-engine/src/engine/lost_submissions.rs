@@ -7,12 +7,12 @@
 
 use huddle_ledger::Ledger;
 use huddle_store::Result as StoreResult;
-use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price};
+use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price, Rejection};
 
 use super::Engine;
-use crate::outbox::{Cancellation, ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
+use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
 use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES, UNCLAIMED_ENTRIES};
-use crate::{Error, Request, Result, SubmissionId};
+use crate::{Error, HeldTicket, Request, Result, SubmissionId, SubmissionState};
 
 /// The number of bytes of the Merkle root in [`crate::Status::new_id_prefix`].
 const ID_PREFIX_BYTES: usize = 8;
@@ -38,6 +38,49 @@ impl Engine {
         self.local.missed_ranges.first().is_some_and(|range| range.start < self.local.unknown_entries_end)
     }
 
+    /// Returns whether the device's counters show that another store has signed entries, which may have executed or
+    /// still may. None can once an entry of this store is ordered, because each names the digest of those before it.
+    pub(super) fn may_lack_signed_entries(&self) -> bool {
+        !self.recovery.is_fresh && (self.signer.is_restored && !self.signer.is_verified() || self.has_unknown_draw())
+    }
+
+    /// Returns whether the ledger or a counter shows entries of another store that this one has yet to see.
+    pub(super) fn awaits_own_history(&self) -> bool {
+        self.has_unknown_entries() || self.may_lack_signed_entries()
+    }
+
+    /// Returns whether the order has shown this store every entry that an earlier store of its key executed.
+    pub(super) fn has_complete_history(&self) -> bool {
+        (self.recovery.is_fresh || self.signer.is_verified()) && !self.awaits_own_history()
+    }
+
+    /// Returns whether submission `id` is applied or may turn out to be, in which case no other group may get its id.
+    pub fn may_have_applied(&self, id: &SubmissionId) -> Result<bool> {
+        match self.get_submission(id) {
+            Ok(view) if view.is_withdrawn => Ok(!self.has_complete_history()),
+            Ok(view) => Ok(matches!(view.state, SubmissionState::Pending | SubmissionState::Applied)),
+            Err(Error::UnknownSubmission(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns whether another store of this key may have submitted an entry that clients cannot read from this one.
+    pub(super) fn may_hide_submitted_entries(&self) -> bool {
+        // An archived customer also has unknown entries, but its intact store holds all that it has submitted.
+        let is_suspect =
+            self.signer.is_restored || self.list_accepted_tickets().iter().any(HeldTicket::has_unknown_usage);
+        if self.is_customer() && !is_suspect {
+            return false;
+        }
+        let unknown_end = self.local.unknown_entries_end;
+        let is_unreported = (is_suspect || unknown_end > 0) && self.report.head.length < self.ledger.log().length();
+        // An archive never becomes current, and its pages say so.
+        self.has_unknown_entries()
+            || !self.is_archive() && !self.has_complete_history()
+            || self.find_history_gap().unwrap_or(self.report.head.length) < unknown_end
+            || !self.is_current() && (is_unreported || self.signer.is_replaced())
+    }
+
     /// Returns [`crate::Status::new_id_prefix`].
     pub(super) fn compute_new_id_prefix(&self) -> Option<String> {
         // A customer skips backfill, so it would never fetch a result that a later checkpoint covers.
@@ -57,16 +100,22 @@ impl Engine {
                 || self.needs_draw(self.estimate_debit(request)))
     }
 
-    /// Remembers this account's `entry`, which completed no submission.
-    pub(super) fn record_unclaimed_entry(&mut self, position: Position, entry: &EntryRecord) {
-        if entry.tag != EntryTag::NONE && !is_outdated_attempt(entry) {
-            self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
-            self.cancel_repeated_price_payments(entry);
+    /// Processes this account's `entry`, which completed no submission in the outbox. Returns the withdrawn request whose
+    /// result it is, or else remembers it for a repetition of its request.
+    pub(super) fn record_unclaimed_entry(&mut self, position: Position, entry: &EntryRecord) -> Option<ClientRequest> {
+        if entry.tag == EntryTag::NONE || is_outdated_attempt(entry) {
+            return None;
         }
+        self.refuse_repeated_price_payments(entry);
+        let client = self.outbox.resolve_withdrawal(entry.tag);
+        if client.is_none() {
+            self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
+        }
+        client
     }
 
-    /// Cancels the pending purchases of the price code that `entry` paid, because their clients could not see it.
-    fn cancel_repeated_price_payments(&mut self, entry: &EntryRecord) {
+    /// Refuses the pending purchases of the price code that `entry` paid, because their clients could not see it.
+    fn refuse_repeated_price_payments(&mut self, entry: &EntryRecord) {
         let Some(paid) = entry.operation.as_transfer().filter(|paid| {
             entry.rejection.is_none() && paid.get_original().is_none() && Price::is_reference(paid.get_memo())
         }) else {
@@ -77,7 +126,7 @@ impl Engine {
                 self.outbox.get_request(index).map(|client| &client.request)
                 && (*amount, reference.as_str()) == (paid.amount, paid.get_memo())
             {
-                self.outbox.cancel_request(index, Cancellation::AlreadyPaid);
+                self.outbox.refuse_request(index, Rejection::AlreadyPaid);
             }
         }
     }

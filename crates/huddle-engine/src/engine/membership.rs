@@ -323,7 +323,7 @@ impl Engine {
             Err(_) if self.use_fallback_invite() => return self.queue_join(),
             Err(rejection) if self.get_own_account().is_some() => self.cancel_rejoin(&Error::Refused(rejection.into())),
             Err(rejection) => {
-                self.fail_unexecuted_submissions(&Error::Refused(rejection.into()));
+                self.withdraw_requests_of_refused_join(rejection);
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
             }
         }
@@ -369,7 +369,7 @@ impl Engine {
         if self.should_defer_resume() {
             return;
         }
-        // A `Leave` waits for earlier requests, and only a current node can fail one.
+        // A `Leave` waits for earlier requests, and only a current node can refuse one.
         let must_become_current = !self.recovery.is_fresh && self.outbox.iter_unassigned().next().is_some();
         if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving && !must_become_current {
             return;

@@ -1,7 +1,7 @@
 //! Payments that lapse: each [`Request::Purchase`], and any other payment that draws on a ticket.
 //!
-//! Such a payment is signed only while the group is in range. Until then it lapses on this device, and afterwards only
-//! by the group's ordered result. A request fails on the device only if the node knows that no store of its key executes it.
+//! Such a payment is signed only while the group is in range. Until then this device withdraws it at its timeout, and
+//! afterwards it lapses only by the group's ordered result.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,9 +19,9 @@ use super::clock_correction::ClockCorrection;
 use super::requests::Unprepared;
 use crate::carry::HeldItem;
 use crate::message::Message;
-use crate::outbox::{Cancellation, Expiry, SubmissionIndex};
+use crate::outbox::{Expiry, SubmissionIndex};
 use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
-use crate::{Error, HeldTicket, Request, Result, SubmissionState};
+use crate::{Error, Request, Result, SubmissionState};
 
 /// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is signed
 /// after the quorum is lost stays pending until it returns, so this is short, and an idle group is always asked.
@@ -43,7 +43,7 @@ pub(super) struct Purchases {
 }
 
 impl Request {
-    pub(super) fn is_purchase(&self) -> bool {
+    pub(crate) fn is_purchase(&self) -> bool {
         matches!(self, Self::Purchase { .. })
     }
 
@@ -100,13 +100,10 @@ impl Engine {
         request.is_purchase() && self.outbox.iter_unassigned().any(|(_, client)| client.request.is_purchase())
     }
 
-    /// Refuses a new purchase while clients still see one as pending that has been applied.
-    pub(super) fn check_second_attempt(&self, request: &Request) -> Result<()> {
-        let is_paid = request.is_purchase()
-            && self
-                .iter_unreported_results()
-                .any(|view| view.request.is_purchase() && view.state == SubmissionState::Applied);
-        if is_paid { Err(Error::AlreadyPaid) } else { Ok(()) }
+    /// Returns an applied purchase that clients still see as pending, if the new `request` is a purchase too.
+    pub(super) fn find_unreported_purchase(&self, request: &Request) -> Option<&Request> {
+        let mut applied = self.iter_withheld_results().filter(|view| view.state == SubmissionState::Applied);
+        request.is_purchase().then(|| applied.find(|view| view.request.is_purchase()))?.map(|view| &view.request)
     }
 
     /// Returns the key of this stall's vendor.
@@ -123,37 +120,23 @@ impl Engine {
     /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
     /// purchase that is not signed by then never is.
     pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
+        if self.is_archive() {
+            return Ok(());
+        }
         // A purchase that awaits its sync counts too, although clients do not see it yet.
-        let has_pending_purchase = self.outbox.iter_requests().any(|client| client.request.is_purchase())
+        let has_pending_purchase = self.outbox.iter_expiring().any(|(_, request, ..)| request.is_purchase())
             || self.iter_unreported_results().any(|view| view.request.is_purchase());
         if !self.has_ended() && has_pending_purchase {
             return Err(Error::PurchasePending(*self.ledger.group()));
         }
-        if !self.cancel_waiting_purchases(Cancellation::Superseded) || self.fault.is_some() {
+        let indices = self.outbox.list_unsigned_purchases();
+        indices.iter().for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
+        if indices.is_empty() || self.fault.is_some() {
             return Ok(());
         }
         self.begin_call(now);
-        self.signer.record_purchase();
-        self.sync_for_client(|_| ())?;
-        // The caller may reuse the id of a cancelled purchase, but only once its failure is reported.
-        if self.has_complete_history() {
-            self.fail_cancelled_requests()?;
-            self.sync_for_client(|_| ())?;
-        }
-        Ok(())
-    }
-
-    /// Cancels the purchases that waited for one which has now been applied.
-    pub(super) fn cancel_second_attempts(&mut self) {
-        self.cancel_waiting_purchases(Cancellation::AlreadyPaid);
-    }
-
-    /// Cancels the purchases that have no nonce, and returns whether there are any.
-    fn cancel_waiting_purchases(&mut self, cancellation: Cancellation) -> bool {
-        let waiting = self.outbox.iter_unassigned().filter(|(_, client)| client.request.is_purchase());
-        let indices = Vec::from_iter(waiting.map(|(index, _)| index));
-        indices.iter().for_each(|&index| self.outbox.cancel_request(index, cancellation));
-        !indices.is_empty()
+        indices.into_iter().try_for_each(|index| self.withdraw_submission(index, Rejection::Superseded))?;
+        self.sync_for_client(|_| ())
     }
 
     /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing. A purchase
@@ -280,79 +263,7 @@ impl Engine {
         Some(start + self.get_carrier_delay() * delay_count)
     }
 
-    /// Returns whether the device's counters show that another store has signed entries, which may have executed or
-    /// still may. None can once an entry of this store is ordered, because each names the digest of those before it.
-    fn may_lack_signed_entries(&self) -> bool {
-        !self.recovery.is_fresh && (self.signer.is_restored && !self.signer.is_verified() || self.has_unknown_draw())
-    }
-
-    /// Returns whether every entry that a store of this key has executed, or can execute, is known to this store.
-    pub(super) fn has_complete_history(&self) -> bool {
-        self.purchases.step_count > 1 && !self.may_lack_own_entries()
-    }
-
-    fn may_lack_own_entries(&self) -> bool {
-        let is_first_visit = || {
-            self.local.unknown_entries_end == 0
-                && !self.has_ticket_with_unknown_usage()
-                && !self.ticket_store.as_ref().is_some_and(|store| store.has_imported_key())
-        };
-        self.has_unknown_entries()
-            || self.may_lack_signed_entries()
-            || !(self.recovery.is_fresh || self.signer.is_verified() || is_first_visit())
-    }
-
-    fn has_ticket_with_unknown_usage(&self) -> bool {
-        self.list_accepted_tickets().iter().any(HeldTicket::has_unknown_usage)
-    }
-
-    /// Returns whether another store of this key may have submitted an entry that clients cannot read from this one.
-    pub(super) fn may_hide_submitted_entries(&self) -> bool {
-        // An archived customer also has unknown entries, but its intact store holds all that it has submitted.
-        let is_suspect =
-            self.signer.is_restored || self.signer.is_unconfirmed() || self.has_ticket_with_unknown_usage();
-        if self.is_customer() && !is_suspect {
-            return false;
-        }
-        let unknown_end = self.local.unknown_entries_end;
-        let is_unreported = (is_suspect || unknown_end > 0) && self.report.head.length < self.ledger.log().length();
-        self.may_lack_own_entries()
-            || self.find_history_gap().unwrap_or(self.report.head.length) < unknown_end
-            || !self.is_current() && (is_unreported || self.signer.is_unconfirmed() || self.signer.is_replaced())
-    }
-
-    /// Returns why submission `index`, which has no nonce, must not get one.
-    pub(super) fn find_local_failure(&self, index: SubmissionIndex) -> Option<Error> {
-        match self.outbox.get_cancellation(index) {
-            Some(Cancellation::AlreadyPaid) => return Some(Error::AlreadyPaid),
-            Some(Cancellation::StoreRestored) => return Some(Error::StoreRestored),
-            Some(Cancellation::Superseded) => return Some(Error::Superseded),
-            None => {}
-        }
-        let remaining = self.outbox.get_expiry(index)?.get_remaining_time(self.get_wall_time_ms());
-        let is_superseded = self.outbox.get_request(index)?.request.is_purchase()
-            && self.outbox.iter_expiring().any(|(other, request, ..)| other > index && request.is_purchase());
-        if is_superseded {
-            return Some(Error::Superseded);
-        }
-        remaining.is_zero().then(|| Error::Refused(Rejection::Lapsed.into()))
-    }
-
-    /// Gives each request that must not be signed its result in the log, or else its failure. The history must be
-    /// [complete](Self::has_complete_history).
-    pub(super) fn fail_cancelled_requests(&mut self) -> StoreResult<()> {
-        let failures =
-            self.outbox.iter_unassigned().filter_map(|(index, _)| Some((index, self.find_local_failure(index)?)));
-        for (index, error) in Vec::from_iter(failures) {
-            if !self.claim_entry(index)? {
-                self.fail_submission(index, &error);
-            }
-            self.lifecycle.is_outbox_stale = true;
-        }
-        Ok(())
-    }
-
-    /// Fails the requests that are not signed and have lapsed or were cancelled. Lets the other payments proceed once the
+    /// Ends the requests that are not signed and have lapsed or were refused. Lets the other payments proceed once the
     /// group is heard.
     pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
         let is_waiting = self.outbox.iter_unassigned().next().is_some();
@@ -363,8 +274,9 @@ impl Engine {
         let is_clock_known = is_waiting && self.read_group_clock_s().is_some();
         self.lifecycle.is_outbox_stale |=
             !std::mem::replace(&mut self.purchases.was_clock_known, is_clock_known) && is_clock_known;
-        if is_waiting && self.has_complete_history() {
-            self.fail_cancelled_requests()?;
+        self.prune_withdrawals();
+        if is_waiting && self.purchases.step_count > 1 {
+            self.end_refused_requests()?;
             let expiries = self.outbox.iter_unassigned().filter_map(|(index, _)| self.outbox.get_expiry(index));
             let remaining = expiries.map(|expiry| expiry.get_remaining_time(self.get_wall_time_ms())).min();
             self.set_deadline(remaining.map(|remaining| self.now + remaining));
@@ -375,7 +287,7 @@ impl Engine {
     /// Asks the voters for the group's clock, if an own payment waits for it or a held one for a quorum.
     pub(super) fn query_group_clock(&mut self) {
         let is_waiting = (self.outbox.iter_expiring()).any(|(index, request, _, is_signed)| {
-            !is_signed && !self.is_second_attempt(request) && self.find_local_failure(index).is_none()
+            !is_signed && !self.is_second_attempt(request) && self.find_refusal(index).is_none()
         });
         let is_needed = is_waiting && self.read_group_clock_s().is_none()
             || self.get_carrier_query_time().is_some_and(|time| self.check_timer(time));

@@ -1,56 +1,20 @@
-//! Takes each submission from its client id to exactly one result.
+//! Takes each submission from its client id to at most one result.
+//!
+//! The steps have a fixed order: complete history, lookup by tag, policy, signature. An error describes the call, which
+//! stored nothing. It never says that another store has not executed the id.
 
 mod assignment;
-mod failures;
 pub(super) mod prerequisites;
+mod refusals;
 
 use huddle_store::{Direction, Result as StoreResult, StoreError};
-use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Position, Rejection};
+use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Operation, Position, Rejection};
 
 use super::Engine;
 use super::requests::Unprepared;
-use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex};
+use crate::outbox::{ChainHead, ClientRequest};
 use crate::tables::{FAILURE_MESSAGES, OUTCOMES, Outcome};
 use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionState, SubmissionView};
-
-impl ClientRequest {
-    fn into_view(self, state: SubmissionState, position: Option<Position>, reason: Option<&str>) -> SubmissionView {
-        let reason = reason.map(str::to_owned);
-        SubmissionView {
-            id: self.id,
-            request: self.request,
-            state,
-            position,
-            reason,
-            failed_at_ms: None,
-            failed_at_log_length: None,
-            failure_message: None,
-            waiting_for: None,
-        }
-    }
-
-    fn into_failed_view(
-        self,
-        reason: &str,
-        failed_at_ms: Option<u64>,
-        failed_at_log_length: Option<u64>,
-    ) -> SubmissionView {
-        SubmissionView {
-            failed_at_ms,
-            failed_at_log_length,
-            ..self.into_view(SubmissionState::Failed, None, Some(reason))
-        }
-    }
-
-    fn to_pending_view(&self) -> SubmissionView {
-        self.clone().into_view(SubmissionState::Pending, None, None)
-    }
-
-    fn into_final_view(self, position: Position, entry: &EntryRecord) -> SubmissionView {
-        let state = if entry.rejection.is_some() { SubmissionState::Rejected } else { SubmissionState::Applied };
-        self.into_view(state, Some(position), entry.rejection.map(Rejection::get_code))
-    }
-}
 
 impl Engine {
     /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
@@ -77,12 +41,14 @@ impl Engine {
         if self.find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
         }
+        let applied_purchase = self.find_unreported_purchase(&client.request).cloned();
         let index = self.outbox.push_submission(Some(client));
+        applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
         self.start_expiry(index);
         self.commits.queued.insert(id);
         self.report.request_shared_sync(self.now);
         self.lifecycle.is_outbox_stale = true;
-        let result = self.cancel_failed_request(index).and_then(|()| self.claim_entry(index));
+        let result = self.refuse_withdrawn_request(index).and_then(|()| self.claim_entry(index));
         if let Err(error) = result.and_then(|_| self.update_outbox()) {
             self.handle_store_error(&error);
         }
@@ -120,9 +86,9 @@ impl Engine {
             return Err(Error::NotCaughtUp);
         }
         self.validate_request(request)?;
-        self.check_second_attempt(request)?;
         self.check_admission()?;
         if self.can_judge_request(id, request)
+            && self.find_unreported_purchase(request).is_none()
             && let Some(error) = self.predict_refusal(request)
             && (!error.depends_on_recent_entries() || self.is_sole_voter())
         {
@@ -156,7 +122,7 @@ impl Engine {
         let is_refused = error.depends_on_recent_entries()
             && self.can_judge_request(id, request)
             && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
-            && self.check_second_attempt(request).is_ok()
+            && self.find_unreported_purchase(request).is_none()
             && matches!((self.find_submission(id), self.find_unclaimed_entry(&client)), (Ok(None), Ok(None)));
         if is_refused { Err(error) } else { Ok(()) }
     }
@@ -171,7 +137,8 @@ impl Engine {
             .ok_or_else(|| Error::UnknownSubmission(id.clone()))
     }
 
-    /// Returns the pending submissions, oldest first. They include those whose sync has failed, which may still execute.
+    /// Returns the pending submissions that are not withdrawn, oldest first. They include those whose sync has failed,
+    /// which may still execute.
     pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
         let to_client = |view: &SubmissionView| ClientRequest { id: view.id.clone(), request: view.request.clone() };
         let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
@@ -182,7 +149,17 @@ impl Engine {
     }
 
     fn build_pending_view(&self, client: &ClientRequest) -> SubmissionView {
-        SubmissionView { waiting_for: self.find_wait_reason(client), ..client.to_pending_view() }
+        SubmissionView { waiting_for: self.find_wait_reason(client), ..client.clone().into_pending_view() }
+    }
+
+    /// Returns the [withdrawn](SubmissionView::is_withdrawn) submissions, oldest first.
+    pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
+        let mut views = Vec::new();
+        for id in self.outbox.get_withdrawals().iter_ids() {
+            views.extend(self.find_submission(id)?.filter(|view| view.is_withdrawn));
+        }
+        views.sort_by_key(|view| view.failed_at_ms);
+        Ok(views)
     }
 
     /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
@@ -199,8 +176,13 @@ impl Engine {
         Ok(views)
     }
 
-    /// Iterates over the results that await a commit. Clients see those submissions as pending.
+    /// Iterates over the results and withdrawals that await a commit, of the submissions that clients see as in progress.
     pub(super) fn iter_unreported_results(&self) -> impl Iterator<Item = &SubmissionView> {
+        self.iter_withheld_results().filter(|view| self.outbox.get_withdrawals().find_resolved(&view.id).is_none())
+    }
+
+    /// Like [`Self::iter_unreported_results`], with the results of the submissions that clients see as withdrawn.
+    pub(super) fn iter_withheld_results(&self) -> impl Iterator<Item = &SubmissionView> {
         let is_unreported = |view: &&SubmissionView| {
             view.position.map_or(self.commits.failed.contains(&view.id), |position| position >= self.report.head.length)
         };
@@ -211,19 +193,31 @@ impl Engine {
         if let Some(client) = self.outbox.find_request(id) {
             return Ok(Some(self.build_pending_view(client)));
         }
+        let withdrawals = self.outbox.get_withdrawals();
+        if let Some(withdrawal) = withdrawals.find_unresolved(id) {
+            let is_durable = !self.commits.failed.contains(id);
+            return Ok(Some(if is_durable {
+                withdrawal.to_view()
+            } else {
+                withdrawal.client.clone().into_pending_view()
+            }));
+        }
         let to_client = |request| ClientRequest { id: id.clone(), request };
+        let to_unreported_view = |client: ClientRequest| {
+            withdrawals.find_resolved(id).map_or_else(|| client.into_pending_view(), |withdrawal| withdrawal.to_view())
+        };
         let to_final_view = |client: ClientRequest, position, entry: &EntryRecord| {
             if position < self.report.head.length {
                 client.into_final_view(position, entry)
             } else {
-                client.to_pending_view()
+                to_unreported_view(client)
             }
         };
-        // A key that moved to an empty device looks new there until the log shows its entries, so the log prevails.
+        // Releases before 0.5 recorded failures without the whole history, so the log prevails.
         let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms, log_length| {
             Ok(Some(match self.find_unclaimed_entry(&client)? {
                 Some((position, entry)) => to_final_view(client, position, &entry),
-                None if self.commits.failed.contains(id) => client.to_pending_view(),
+                None if self.commits.failed.contains(id) => to_unreported_view(client),
                 None => SubmissionView {
                     failure_message: self.store.get_row(&FAILURE_MESSAGES, &id.to_string())?,
                     ..client.into_failed_view(&reason, failed_at_ms, log_length)
@@ -304,6 +298,7 @@ impl Engine {
         let earlier_prerequisites = std::mem::take(&mut self.lifecycle.prerequisites);
         self.lifecycle.outbox_retry_at = None;
         self.lifecycle.wait_reasons.clear();
+        let assignment_count = self.outbox.get_assignment_count();
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
         // The ledger does not hold the head of an archived account.
         if archived_account.is_none() && self.outbox.advance_to_head(self.get_chain_head()) {
@@ -311,16 +306,16 @@ impl Engine {
             self.carry_schedule = Default::default();
         }
         if self.ledger.is_dissolved() {
-            self.fail_unexecuted_submissions(&Error::Dissolved);
+            self.fail_unexecuted_submissions(Rejection::Dissolved)?;
         } else if let Some(account) = archived_account {
             if self.is_closure_confirmed() {
-                self.fail_unexecuted_submissions(&Error::NotMember);
+                self.end_submissions_of_closed_account()?;
             } else if self.find_own_account_state().is_some() && !self.is_account_closed() && !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
         } else if self.queue_join() && (!self.is_account_closed() || self.is_closure_confirmed()) {
             if self.is_account_closed() {
-                self.fail_unexecuted_submissions(&Error::NotMember);
+                self.end_submissions_of_closed_account()?;
             }
             self.queue_resume();
             if self.recovery.is_fresh && self.creator.voter.is_none() {
@@ -329,6 +324,7 @@ impl Engine {
             self.void_unknown_draws();
             self.revive_archived_forkers()?;
             self.assign_nonces()?;
+            self.void_withdrawn_requests(self.outbox.get_assignment_count() > assignment_count);
             self.queue_departure();
         }
         self.creator.is_rule_stale |= self.lifecycle.prerequisites != earlier_prerequisites;
@@ -339,45 +335,6 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn fail_unexecuted_submissions(&mut self, error: &Error) {
-        // The missed entries may hold the results of some of them.
-        if self.local.missed_ranges.is_empty() {
-            for index in self.outbox.list_indices() {
-                match self.claim_entry(index) {
-                    Ok(_) => self.fail_submission(index, error),
-                    Err(store_error) => return self.handle_store_error(&store_error),
-                }
-            }
-        }
-    }
-
-    pub(super) fn fail_submission(&mut self, index: SubmissionIndex, error: &Error) {
-        let result = self.outbox.get_request(index).map(|client| self.save_failure(client, error.get_code()));
-        if let Some(Err(store_error)) = result {
-            return self.handle_store_error(&store_error);
-        }
-        let Some(client) = self.outbox.remove_submission(index).and_then(|submission| submission.client) else {
-            return;
-        };
-        let (reason, unix_time_ms, log_length) =
-            (error.get_code(), self.get_wall_time_ms(), self.ledger.log().length());
-        let outcome = Outcome::FailedAtLength {
-            request: client.request.clone(),
-            reason: reason.to_owned(),
-            unix_time_ms,
-            log_length,
-        };
-        self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
-        // An earlier copy of the store could execute the request, so it must not pass for intact.
-        self.signer.record_purchase();
-        self.commits.failed.insert(client.id.clone());
-        let mut view = client.into_failed_view(reason, Some(unix_time_ms), Some(log_length));
-        if matches!(error, Error::AmbiguousParticipants(_)) {
-            self.store.put_row(&FAILURE_MESSAGES, &view.id.to_string(), view.failure_message.insert(error.to_string()));
-        }
-        self.report.add_submission(self.now, view);
-    }
-
     /// Stores that `entry` at `position` is the result of `client`.
     pub(super) fn save_result(
         &mut self,
@@ -385,14 +342,14 @@ impl Engine {
         position: Position,
         entry: &EntryRecord,
     ) -> StoreResult<SubmissionView> {
-        if !matches!(client.request, Request::Transfer { .. }) {
+        if !matches!(client.request, Request::Transfer { .. }) || matches!(entry.operation, Operation::Void { .. }) {
             self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request: client.request.clone() });
         }
         self.store.put_label(position, client.id.as_str())?;
         // A repetition that gets its result at once was never pending.
         let was_pending = !self.commits.queued.contains(&client.id) || position >= self.report.head.length;
         if client.request.is_purchase() && entry.rejection.is_none() && was_pending {
-            self.cancel_second_attempts();
+            self.outbox.refuse_second_attempts(&client.request);
         }
         Ok(client.into_final_view(position, entry))
     }
@@ -406,13 +363,12 @@ impl Engine {
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(position, &entry.operation)?;
-            match self.outbox.complete_entry(entry) {
-                Some(client) => resolved = Some(self.save_result(client, position, entry)?),
-                None => {
-                    self.record_unclaimed_entry(position, entry);
-                    self.drop_superseded_request(entry)?;
-                }
+            let mut client = self.outbox.complete_entry(entry);
+            if client.is_none() {
+                client = self.record_unclaimed_entry(position, entry);
+                self.drop_superseded_request(entry)?;
             }
+            resolved = client.map(|client| self.save_result(client, position, entry)).transpose()?;
         }
         self.lifecycle.is_outbox_stale = true;
         let entry = self.build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;

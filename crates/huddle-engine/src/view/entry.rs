@@ -174,13 +174,13 @@ pub struct LogHead {
 #[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
 #[serde(rename_all = "snake_case")]
 pub enum SubmissionState {
-    /// Stored on this device and not final. It may still complete.
+    /// Stored on this device, and its outcome is unknown. See also [`SubmissionView::is_withdrawn`].
     Pending,
     /// Final, and it took effect.
     Applied,
     /// Final, and it had no effect.
     Rejected,
-    /// It has no position and never will, for example because the group was dissolved first.
+    /// It has no position and never will, because the group was dissolved or the account expelled first.
     Failed,
 }
 
@@ -195,11 +195,16 @@ pub struct SubmissionView {
     pub request: Request,
     /// How far it has come.
     pub state: SubmissionState,
+    /// Whether the submission is pending, and this device will not execute it. It then holds no value and delays nothing.
+    /// It can still become applied if another store of this key was given the same id, and otherwise becomes rejected
+    /// with the account's next entry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_withdrawn: bool,
     /// Position in the log, once final.
     pub position: Option<u64>,
-    /// Stable code of the reason for a rejection or failure.
+    /// Stable code of the reason for a rejection, failure or withdrawal.
     pub reason: Option<String>,
-    /// This device's wall-clock time when the submission failed.
+    /// This device's wall-clock time when the submission failed or was withdrawn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_at_ms: Option<u64>,
     /// The length of this node's log at that time. It orders the failure among the entries, whose times are from other clocks.
@@ -211,6 +216,13 @@ pub struct SubmissionView {
     /// What a pending submission needs before the node can send it to be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<WaitReason>,
+}
+
+impl SubmissionView {
+    /// Returns whether the node is still working toward a result: the submission is pending and not withdrawn.
+    pub fn is_in_progress(&self) -> bool {
+        self.state == SubmissionState::Pending && !self.is_withdrawn
+    }
 }
 
 /// What a pending submission waits for.

@@ -67,12 +67,12 @@ fn member_that_missed_a_join_pays_the_newcomer() {
 }
 
 #[test]
-fn unknown_payee_fails_at_voters_and_followers_and_delays_no_later_request() {
+fn unknown_payee_is_rejected_at_voters_and_followers_and_delays_no_later_request() {
     for mut network in [Network::form_group(3), open_stall()] {
         network.run_for(Duration::from_secs(10));
         let id = network.submit_transfer(2, "unknown", 99, 1);
         assert!(complete_request(&mut network, 2, create_transfer(0, 1), &[]).position.is_some());
-        network.wait_until(2, |engine| engine.get_submission(&id).unwrap().state == SubmissionState::Failed);
+        network.wait_until(2, |engine| engine.get_submission(&id).unwrap().state == SubmissionState::Rejected);
         assert_eq!(network.devices[2].engine.get_submission(&id).unwrap().reason.unwrap(), "unknown_account");
     }
 }

@@ -129,7 +129,7 @@ fn only_an_id_with_the_new_prefix_is_paid_if_no_member_holds_the_missed_own_entr
     let invalid_id = build_new_id(&network, "invalid").parse().unwrap();
     let request = Request::Transfer { payee: derive_key(99).get_public_key(), amount: 1, reference: String::new() };
     let invalid_id = network.devices[0].engine.submit(network.now, invalid_id, request).unwrap().id;
-    network.wait_until(0, |engine| engine.get_submission(&invalid_id).unwrap().state == SubmissionState::Failed);
+    network.wait_until(0, |engine| engine.get_submission(&invalid_id).unwrap().state == SubmissionState::Rejected);
 
     let engine = &network.devices[0].engine;
     assert_eq!(engine.get_submission(&waiting_id).unwrap().waiting_for, Some(WaitReason::OwnHistory));

@@ -285,7 +285,6 @@ fn newcomer_joins_with_any_valid_one_of_its_invites() {
 }
 
 #[test]
-#[should_panic(expected = "bug 726")]
 fn payment_of_a_former_host_follows_its_fallback_invite() {
     let mut network = Network::form_group(3);
     let invites = [(); 2].map(|()| create_invite(&mut network));
@@ -300,7 +299,7 @@ fn payment_of_a_former_host_follows_its_fallback_invite() {
     run_without_device(&mut network, 2, 3);
     network.wait_for_phase(0, Phase::Voting);
     network.run_for(Duration::from_secs(10));
-    assert_eq!(get_submission_state(&network, 0, &id), SubmissionState::Applied, "bug 726");
+    assert_eq!(get_submission_state(&network, 0, &id), SubmissionState::Applied);
 }
 
 #[test]

@@ -140,14 +140,25 @@ impl Stall {
         self.network.devices[self.customer].engine.get_submission(&id.parse().unwrap()).unwrap()
     }
 
-    /// Returns `applied`, or the state and the reason.
+    /// Waits for a result or a withdrawal. Returns `applied`, or the state and the reason.
     #[track_caller]
     fn wait_for_result(&mut self, id: &str) -> String {
-        let is_resolved =
-            |engine: &Engine| engine.get_submission(&id.parse().unwrap()).unwrap().state != SubmissionState::Pending;
-        self.network.wait_until(self.customer, is_resolved);
+        self.wait_for_view(id, |view| !view.is_in_progress())
+    }
+
+    /// Like [`Self::wait_for_result`], and also waits while the submission is withdrawn.
+    #[track_caller]
+    fn wait_for_final_result(&mut self, id: &str) -> String {
+        self.wait_for_view(id, |view| view.state != SubmissionState::Pending)
+    }
+
+    #[track_caller]
+    fn wait_for_view(&mut self, id: &str, is_expected: fn(&SubmissionView) -> bool) -> String {
+        self.network
+            .wait_until(self.customer, |engine| is_expected(&engine.get_submission(&id.parse().unwrap()).unwrap()));
         let view = self.get_submission(id);
-        view.reason.map_or("applied".to_owned(), |reason| format!("{:?}: {reason}", view.state))
+        let state = if view.is_withdrawn { "Withdrawn".to_owned() } else { format!("{:?}", view.state) };
+        view.reason.map_or("applied".to_owned(), |reason| format!("{state}: {reason}"))
     }
 
     #[track_caller]
@@ -242,9 +253,9 @@ fn no_draw_is_signed_while_the_stall_or_its_quorum_is_out_of_range() {
 
         let disk = stall.network.devices.pop().unwrap().disk;
         stall.network.add_device(disk.create_copy(), Engine::open);
-        let failed = stall.network.devices[4].engine.list_failed_submissions().unwrap();
+        let withdrawn = stall.network.devices[4].engine.list_withdrawn_submissions().unwrap();
         assert_eq!(
-            failed.iter().map(|view| (view.id.as_str(), view.failed_at_ms.is_some())).collect::<Vec<_>>(),
+            withdrawn.iter().map(|view| (view.id.as_str(), view.failed_at_ms.is_some())).collect::<Vec<_>>(),
             [("unheard", true)]
         );
     }
@@ -287,7 +298,7 @@ fn applied_purchase_that_is_repeated_after_the_loss_of_the_store_never_fails() {
         stall.add_customer(if has_counter { Disk { counter, ..Disk::default() } } else { Disk::default() }, 0);
         stall.submit_purchase("first", 100, None);
         stall.run_without(&[stall.customer], 70);
-        assert_eq!(stall.wait_for_result("first"), "applied");
+        assert_eq!(stall.wait_for_final_result("first"), "applied");
         assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (100, vec![4900]));
     }
 }
@@ -308,14 +319,14 @@ fn applied_purchase_that_is_repeated_after_a_rollback_never_fails() {
         stall.network.devices[stall.customer].engine.set_ticket_store(wallet);
         stall.submit_purchase("repeated", 100, None);
         stall.run_without(&[stall.customer], absence_s);
-        assert_eq!(["pending", "repeated"].map(|id| stall.wait_for_result(id)), ["applied"; 2]);
+        assert_eq!(["pending", "repeated"].map(|id| stall.wait_for_final_result(id)), ["applied"; 2]);
         assert_eq!(stall.get_takings(), 300);
     }
 }
 
 #[test]
 fn second_attempt_never_pays_twice() {
-    for (delay_s, expected) in [(5, ["applied", "Failed: already_paid"]), (62, ["Rejected: lapsed", "applied"])] {
+    for (delay_s, expected) in [(5, ["applied", "Rejected: already_paid"]), (62, ["Rejected: lapsed", "applied"])] {
         let wallet = Wallet::create(&[2500]);
         let mut stall = Stall::open("Tacos", &[0; 5], &wallet);
         stall.complete_purchase("earlier", 500);
@@ -325,7 +336,7 @@ fn second_attempt_never_pays_twice() {
         stall.submit_purchase("second", 1500, None);
         stall.submit_purchase("third", 1500, None);
         stall.run_without(&[4], 1);
-        assert_eq!(stall.wait_for_result("second"), "Failed: superseded");
+        assert_eq!(stall.wait_for_result("second"), "Withdrawn: superseded");
         assert_eq!(["first", "third"].map(|id| stall.wait_for_result(id)), expected);
         assert_eq!((stall.get_takings(), wallet.list_remaining()), (2000, vec![500]));
     }
@@ -342,8 +353,8 @@ fn purchase_that_coincides_with_a_loss_of_the_quorum_stays_pending_and_is_paid_a
         stall.submit_purchase("first", 1500, None);
         stall.network.run_for(Duration::from_millis(cut_delay_ms));
         stall.run_without(&[2, 3], 100);
-        let reported_state = stall.get_submission("first").state;
-        if reported_state == SubmissionState::Applied {
+        let reported = stall.get_submission("first");
+        if reported.state == SubmissionState::Applied {
             continue;
         }
         let disk = stall.network.devices.pop().unwrap().disk;
@@ -352,10 +363,10 @@ fn purchase_that_coincides_with_a_loss_of_the_quorum_stays_pending_and_is_paid_a
         stall.submit_purchase("second", 1500, None);
         stall.run_without(&[2, 3], 5);
         let results = ["first", "second"].map(|id| stall.wait_for_result(id));
-        match (reported_state, results.each_ref().map(String::as_str)) {
-            (SubmissionState::Pending, ["applied", "Failed: already_paid"]) => late_count += 1,
-            (SubmissionState::Pending, ["Rejected: lapsed", "applied"]) => {}
-            (SubmissionState::Failed, ["Failed: lapsed", "applied"]) => {}
+        match (reported.is_withdrawn, results.each_ref().map(String::as_str)) {
+            (false, ["applied", "Rejected: already_paid"]) => late_count += 1,
+            (false, ["Rejected: lapsed", "applied"]) => {}
+            (true, ["Withdrawn: lapsed", "applied"]) => {}
             other => panic!("cut_delay_ms={cut_delay_ms}: {other:?}"),
         }
         assert_eq!((stall.get_takings(), wallet.list_remaining()), (2000, vec![3000]), "cut_delay_ms={cut_delay_ms}");
@@ -457,7 +468,7 @@ fn refund_returns_to_the_tickets_and_makes_no_double_draw() {
 
     let mut beer = Stall::open("Beer", &[0, 0], &wallet);
     beer.submit_purchase("too-much", 901, None);
-    assert_eq!(beer.wait_for_result("too-much"), "Failed: ticket_exhausted");
+    assert_eq!(beer.wait_for_result("too-much"), "Rejected: ticket_exhausted");
     beer.complete_purchase("beer", 900);
     beer.network.devices[0].engine.index_active_draws(&mut index);
     assert_eq!((index.get_ticket_count(), index.iter_proofs().count()), (2, 0));
@@ -488,7 +499,7 @@ fn purchase_draws_only_on_the_chosen_ticket_and_otherwise_finds_enough() {
     let mut stall = Stall::open("Tacos", &[0, 0], &wallet);
     let chosen = Some(wallet.list_tickets()[5].bearer.ticket.key);
     stall.submit_purchase("beyond", 601, chosen);
-    assert_eq!(stall.wait_for_result("beyond"), "Failed: ticket_exhausted");
+    assert_eq!(stall.wait_for_result("beyond"), "Rejected: ticket_exhausted");
     stall.submit_purchase("within", 100, chosen);
     assert_eq!(
         (stall.wait_for_result("within"), wallet.list_remaining()),

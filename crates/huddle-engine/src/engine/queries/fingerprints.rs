@@ -20,6 +20,7 @@ impl Engine {
         let mut ids = self.store.list_labels()?;
         ids.extend(self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)?.into_iter().map(|row| row.0));
         ids.extend(self.outbox.iter_requests().map(|client| client.id.to_string()));
+        ids.extend(self.outbox.get_withdrawals().iter_ids().map(SubmissionId::to_string));
         let tags = self.store.read_rows(&UNCLAIMED_ENTRIES, .., Direction::Ascending, usize::MAX)?;
         Ok(ids.iter().map(|id| hash_id(id)).chain(tags.into_iter().map(|row| row.0)).collect())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Amount, Position};
+use huddle_types::{Amount, Operation, Position};
 
 use crate::engine::Engine;
 use crate::engine::requests::Unprepared;
@@ -16,7 +16,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The result of one attempt to give a request its nonce.
 enum Attempt {
-    /// The request has a nonce or a result.
+    /// The request has a nonce, or was withdrawn.
     Finished,
     /// The request waits, and later ones may pass it.
     Deferred(WaitReason),
@@ -37,11 +37,16 @@ struct DeferredRequests {
 impl Engine {
     pub(super) fn assign_nonces(&mut self) -> StoreResult<()> {
         // An entry between a `Leave` and the next `Join` would be rejected.
-        if self.has_pending_leave() {
+        if self.has_pending_leave() || self.awaits_member_rejoin() {
             return Ok(());
         }
         let mut deferred = DeferredRequests::default();
         for index in Vec::from_iter(self.outbox.iter_unassigned().map(|(index, _)| index)) {
+            if self.find_refusal(index).is_some() {
+                // If a lost store paid it, the later purchases are second attempts.
+                self.claim_entry(index)?;
+                continue;
+            }
             if self.must_await_history(index) {
                 deferred.request_count += 1;
                 // Once the voters lack the history too, the request may wait for good, and must not keep its funds.
@@ -69,11 +74,21 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns whether submission `index` can get neither a nonce nor a failure until the unknown entries are fetched.
+    /// Returns whether a member's `Join` for its existing account is not ordered yet. If the group refuses it, the entries
+    /// behind it are rejected, although another invite may reopen the account. A customer saves a round trip instead.
+    fn awaits_member_rejoin(&self) -> bool {
+        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
+        self.local.join.is_some()
+            && self.order.own_account.is_some()
+            && pending.any(|operation| matches!(operation, Operation::Join(_)))
+            && !self.is_customer()
+    }
+
+    /// Returns whether submission `index` can get no nonce until the unknown entries are fetched.
     fn must_await_history(&self, index: SubmissionIndex) -> bool {
         let is_dependent = |client: &ClientRequest| self.depends_on_unknown_entries(&client.id, &client.request);
         self.has_unknown_entries()
-            && (self.outbox.get_request(index).is_some_and(is_dependent) || self.find_local_failure(index).is_some())
+            && self.outbox.get_request(index).is_some_and(is_dependent)
             && !self.is_leading_host_dissolve(index)
     }
 
@@ -93,12 +108,6 @@ impl Engine {
         ClientRequest { id, request }: &ClientRequest,
         deferred: &mut DeferredRequests,
     ) -> StoreResult<Attempt> {
-        if self.find_local_failure(index).is_some() {
-            if !self.has_complete_history() {
-                return Ok(Attempt::Stopped);
-            }
-            return self.fail_cancelled_requests().map(|()| Attempt::Finished);
-        }
         if self.must_follow_deferred(request, deferred) {
             return Ok(Attempt::Deferred(WaitReason::EarlierRequest));
         }
@@ -136,7 +145,11 @@ impl Engine {
                 if error.depends_on_recent_entries() && !self.check_submission_barrier(index) {
                     return Ok(Attempt::Deferred(WaitReason::GroupResponse));
                 }
-                self.fail_submission(index, &error);
+                let Some(reason) = error.to_rejection() else {
+                    return Ok(Attempt::Deferred(WaitReason::GroupResponse));
+                };
+                self.outbox.refuse_request(index, reason);
+                self.end_refused_request(index, reason)?;
             }
             Err(Unprepared::Invalid(_)) => {
                 if let Some(contact_time) = self.progress.get_contact_time().filter(|&time| time > self.now) {

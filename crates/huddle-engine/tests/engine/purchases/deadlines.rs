@@ -115,7 +115,7 @@ fn purchase_applies_immediately_after_the_clock_of_the_till_is_set_forward() {
 
 #[test]
 fn replayed_datagrams_neither_lock_ticket_value_nor_falsify_the_clock() {
-    for (is_till_running, delay_s, expected) in [(false, 5, "Failed: lapsed"), (true, 75, "applied")] {
+    for (is_till_running, delay_s, expected) in [(false, 5, "Withdrawn: lapsed"), (true, 75, "applied")] {
         let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[5000]));
         stall.complete_purchase("first", 500);
         let datagrams = stall.record_till_datagrams();
@@ -191,7 +191,7 @@ fn own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses() {
         stall.submit_purchase("lunch", 2000, None);
         stall.run_without(&[2, 3], 90);
         let result = (stall.wait_for_result("lunch"), wallet.list_remaining());
-        assert_eq!(result, ("Failed: lapsed".to_owned(), vec![4500]), "idle_ms = {idle_ms}");
+        assert_eq!(result, ("Withdrawn: lapsed".to_owned(), vec![4500]), "idle_ms = {idle_ms}");
         stall.complete_purchase("dinner", 100);
     }
 }

@@ -71,7 +71,7 @@ fn open_stall() -> Stall {
 }
 
 #[test]
-fn log_overrides_a_failure_on_a_device_that_had_no_trace_of_the_purchase() {
+fn log_overrides_a_withdrawal_on_a_device_that_had_no_trace_of_the_purchase() {
     let mut stall = open_stall();
     stall.complete_purchase("lunch", 2000);
     stall.network.devices.pop();
@@ -79,9 +79,9 @@ fn log_overrides_a_failure_on_a_device_that_had_no_trace_of_the_purchase() {
     stall.add_customer(Disk::default(), 0);
     stall.submit_purchase("lunch", 2000, None);
     stall.run_without(&[1], 70);
-    stall.network.wait_for_phase(1, Phase::Following);
-    assert_eq!((stall.wait_for_result("lunch"), stall.get_takings()), ("applied".to_owned(), 2000));
-    assert_eq!(stall.get_customer().list_failed_submissions().unwrap(), []);
+    assert_eq!(stall.wait_for_result("lunch"), "Withdrawn: lapsed");
+    assert_eq!((stall.wait_for_final_result("lunch"), stall.get_takings()), ("applied".to_owned(), 2000));
+    assert_eq!(stall.get_customer().list_withdrawn_submissions().unwrap(), []);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn repeated_purchase_waits_on_a_device_with_the_tickets_of_another() {
     stall.run_without(&[1], 70);
     stall.restart_customer();
     stall.run_without(&[1], 5);
-    assert_eq!(stall.wait_for_result("lunch"), "applied");
+    assert_eq!(stall.wait_for_final_result("lunch"), "applied");
 }
 
 #[test]
@@ -135,14 +135,14 @@ fn purchase_gets_a_result_on_a_backup_from_before_a_leave() {
         }
         stall.restore_customer(&backup);
         stall.submit_purchase("second", 200, None);
-        assert_eq!(stall.wait_for_result("second"), "Failed: not_member");
+        assert_eq!(stall.wait_for_result("second"), "Withdrawn: not_member");
         stall.network.wait_for_phase(1, Phase::Left);
         assert_eq!(stall.wallet.list_remaining(), [4900]);
     }
 }
 
 #[test]
-fn failed_purchase_does_not_execute_from_a_backup() {
+fn refused_purchase_does_not_execute_from_a_backup() {
     for has_second_attempt in [true, false] {
         let mut stall = open_stall();
         stall.submit_purchase("first", if has_second_attempt { 2000 } else { 6000 }, None);
@@ -150,11 +150,12 @@ fn failed_purchase_does_not_execute_from_a_backup() {
         if has_second_attempt {
             stall.complete_purchase("second", 2000);
         }
-        assert!(stall.wait_for_result("first").starts_with("Failed"));
+        let expected = if has_second_attempt { "Rejected: superseded" } else { "Rejected: ticket_exhausted" };
+        assert_eq!(stall.wait_for_result("first"), expected);
         stall.wallet.tickets.lock().unwrap().push(HeldTicket::new(issue_ticket(1, 5000)));
         stall.restore_customer(&backup);
         stall.restart_customer();
-        assert_eq!(stall.wait_for_result("first"), "Failed: store_restored");
+        assert_eq!(stall.wait_for_result("first"), expected);
         assert_eq!(stall.get_takings(), if has_second_attempt { 2000 } else { 0 });
     }
 }
@@ -238,7 +239,7 @@ fn blocked_ticket_does_not_keep_another_from_joining_and_paying() {
 
 #[test]
 fn neither_a_replaced_nor_an_unconfirmed_ticket_is_drawn_on() {
-    for (is_blocked, expected) in [(true, "Failed: ticket_exhausted"), (false, "Failed: ticket_unconfirmed")] {
+    for (is_blocked, expected) in [(true, "Rejected: ticket_exhausted"), (false, "Rejected: ticket_unconfirmed")] {
         let wallet = Wallet::create(&[2500, 4000]);
         wallet
             .update_tickets(&mut |tickets| {
@@ -279,15 +280,20 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
         let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[VALUE]));
         let (mut backups, mut ids, mut failed_ids) = (vec![stall.copy_store()], Vec::new(), BTreeSet::new());
-        let mut other_ranges = Vec::new();
+        let (mut other_ranges, mut abandoned_ids) = (Vec::new(), BTreeSet::new());
+        // The ids that only the present store has received.
+        let mut exclusive_ids = BTreeSet::new();
         for step in 0..40 {
             let id = format!("order-{step}");
-            match rng.random_range(0..13) {
+            let action = rng.random_range(0..13);
+            exclusive_ids.retain(|_| !matches!(action, 8 | 9));
+            exclusive_ids.extend(matches!(action, 0..=2 | 5 | 6).then(|| id.clone()));
+            match action {
                 0..=2 => _ = stall.try_purchase(&id, PRICE),
                 3 | 4 if step > 0 => {
                     let id: &String = ids.choose(&mut rng).unwrap();
-                    // A restore may have removed a failure, and its id would then be a new request.
-                    if !failed_ids.contains(id) {
+                    // A restore may have removed a withdrawal, and its id would then be a new request.
+                    if !abandoned_ids.contains(id) {
                         _ = stall.try_purchase(id, PRICE);
                     }
                 }
@@ -295,7 +301,7 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
                 6 => {
                     stall.network.devices[1].disk.store.set_full(true);
                     if stall.try_purchase(&id, PRICE).is_err_and(|error| error.get_code() == "storage_failed") {
-                        failed_ids.insert(id.clone());
+                        abandoned_ids.insert(id.clone());
                     }
                     stall.network.devices[1].disk.store.set_full(false);
                 }
@@ -316,7 +322,15 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
                 (*[0, 20, 50, 300, 3000, 25_000].choose(&mut rng).unwrap(), rng.random_bool(0.6));
             stall.network.run_with_filter(Duration::from_millis(duration_ms), |_, _| is_in_range);
             let engine = &stall.network.devices[1].engine;
-            failed_ids.extend(engine.list_failed_submissions().unwrap().iter().map(|view| view.id.to_string()));
+            let is_rejected = |id: &&String| {
+                engine.get_submission(&id.parse().unwrap()).is_ok_and(|view| view.state == SubmissionState::Rejected)
+            };
+            failed_ids.extend(ids.iter().filter(is_rejected).cloned());
+            let withdrawn_ids =
+                engine.list_withdrawn_submissions().unwrap().into_iter().map(|view| view.id.to_string());
+            abandoned_ids.extend(withdrawn_ids.filter(|id| exclusive_ids.contains(id)));
+            failed_ids.extend(abandoned_ids.iter().cloned());
+            assert_eq!(engine.list_failed_submissions().unwrap(), [], "seed={seed} step={step}");
             let sold = stall.list_sold_references();
             assert_eq!(sold.iter().find(|id| failed_ids.contains(*id)), None, "seed={seed} step={step}");
         }
@@ -421,7 +435,7 @@ fn price_code_that_a_lost_store_paid_is_paid_again_only_once_that_is_known() {
         let reference = stall.network.devices[0].engine.create_price(800).unwrap().reference.to_string();
         let request = Request::Purchase { payee, amount: 800, reference, ticket: None, timeout_s: None };
         let ids = ["original", "blind", "original", "deliberate"];
-        for (id, expected) in ids.into_iter().zip(["applied", "Failed: already_paid", "applied", "applied"]) {
+        for (id, expected) in ids.into_iter().zip(["applied", "Rejected: already_paid", "applied", "applied"]) {
             match id {
                 "blind" if is_wiped => stall.wipe_customer(),
                 "blind" => stall.restore_customer(&backup),

@@ -115,8 +115,8 @@ fn run_overlapping_payments() -> usize {
         let mut unpaid_total = 0;
         for (index, expected) in expected_results.into_iter().enumerate() {
             let mut result = stall.wait_for_result(&index.to_string());
-            // The lost store may have reported an unsigned request as failed, so the client repeats it under a new id.
-            if is_restored && result == "Failed: store_restored" {
+            // The lost store may have withdrawn an unsigned request, so the client repeats it under a new id.
+            if is_restored && result == "Rejected: store_restored" {
                 let id = format!("repeated-{index}");
                 stall.submit_request(stall.customer, &id, stall.get_submission(&index.to_string()).request);
                 result = stall.wait_for_result(&id);
@@ -133,7 +133,7 @@ fn run_overlapping_payments() -> usize {
         let actual = (stall.get_takings(), stall.wallet.list_remaining());
         assert_eq!(actual, ((total_funds - unpaid_total).cast_signed(), vec![unpaid_total]), "seed = {seed}");
         stall.submit_purchase("uncovered", unpaid_total + 1, None);
-        assert_eq!(stall.wait_for_result("uncovered"), "Failed: ticket_exhausted", "seed = {seed}");
+        assert_eq!(stall.wait_for_result("uncovered"), "Rejected: ticket_exhausted", "seed = {seed}");
     }
     dependent_rejection_count
 }
