@@ -23,14 +23,14 @@ one of two concurrent payments, and a voter with a gap in its log could not tell
 
 The snapshot grows by about 7 bytes per code, and holds the last 256. Release 0.3.0 cannot read a stall's events or files from the item on.
 
-## Still open
+## Second fix, in version 5
 
-Older codes, those paid before the upgrade and those of a version-2 group can be paid again. Every new customer fetches the snapshot, so it
-cannot hold all codes. `second_payer_of_a_price_code_is_rejected_after_1000_later_codes` is expected to fail. Not tried: a reference that
-holds the log's length at its creation, so that the ledger could reject a code that is older than those it remembers.
+The ledger held the last 256 codes, so an older one could be paid again, and the first payer could always pay again. A reference now holds the log's
+length at its creation. The ledger rejects every second payment, and rejects a code as expired once it has dropped one that is no older
+([design](../entry-intent.md#price-codes)). `TrackPriceCodes` has no effect in version 5. Older groups are archives and take no payment.
 
 ## Tests
 
 `retries.test.js` and `updates.test.js`; `second_customer_cannot_pay_a_paid_price_code` on real nodes;
 `exactly_one_of_concurrent_customers_pays_a_price_code` with 1, 4 and 7 voters and 20% loss;
-`second_payer_of_a_price_code_is_rejected_only_once_the_group_tracks_codes`.
+`second_payer_of_a_price_code_is_rejected_after_any_number_of_later_codes`, `random_history_pays_each_code_at_most_once_and_refuses_no_recent_one`.

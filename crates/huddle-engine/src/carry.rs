@@ -143,11 +143,6 @@ impl ItemQueue {
         self.held.iter().filter_map(|held| Some(get_timeout(*held.carriers.last()?, held.due_since))).min()
     }
 
-    /// Iterates over the items that are queued for the next events.
-    pub fn iter_queued_items(&self) -> impl Iterator<Item = &Item> {
-        self.items.iter()
-    }
-
     /// Iterates over the held items that have no carrier left before this voter.
     pub fn iter_due_items(&self) -> impl Iterator<Item = &HeldItem> {
         self.held.iter().filter(|held| held.carriers.is_empty())

@@ -14,7 +14,10 @@ use crate::money::{check_credit, insert_or_replace};
 
 const MAX_TICKETS_PER_ACCOUNT: usize = 32;
 const MAX_V2_TICKETS_PER_ACCOUNT: usize = 8;
-const MAX_RANGES_PER_TICKET: usize = 64;
+/// A ticket gets a new range whenever it has paid elsewhere. An account with one such ticket can still be archived.
+const MAX_RANGES_PER_TICKET: usize = 200;
+const MAX_RANGES_PER_ACCOUNT: usize = 2048;
+const MAX_V4_RANGES_PER_TICKET: usize = 64;
 const MAX_BLOCKED_TICKETS: usize = 2048;
 
 /// Returns what `draw` adds to `account`: its range, less the range with the same start that it replaces.
@@ -87,7 +90,13 @@ impl Ledger {
         let credit = get_draw_credit(account, draw);
         ensure(credit > 0 && retained.iter().all(|other| other.get_overlap(range) == 0), Rejection::DrawOverlap)?;
         ensure(!is_v3 || range.end - credit >= account.get_next_offset(&ticket.key), Rejection::DrawOverlap)?;
-        ensure(retained.len() < MAX_RANGES_PER_TICKET, Rejection::LimitReached)?;
+        if !self.genesis.is_v5() {
+            ensure(retained.len() < MAX_V4_RANGES_PER_TICKET, Rejection::LimitReached)?;
+        } else if retained.len() == ranges.len() {
+            let range_count: usize = account.draws.iter().map(|drawn| drawn.ranges.len()).sum();
+            let has_capacity = ranges.len() < MAX_RANGES_PER_TICKET && range_count < MAX_RANGES_PER_ACCOUNT;
+            ensure(has_capacity, Rejection::TicketVisitLimit)?;
+        }
         let net_drawn = account.get_net_drawn(&ticket.key) + i128::from(credit);
         ensure(net_drawn <= ticket.value.into(), Rejection::InsufficientFunds)?;
         // Version 2 limits the sum of a ticket's draws.

@@ -9,10 +9,12 @@ use crate::Ledger;
 use crate::execution::ensure;
 use crate::money::check_amount;
 
-/// The most open requests and unpaid shares of one requester.
-const ACCOUNT_LIMITS: (usize, usize) = (16, 256);
+/// The most open requests and unpaid shares of one requester. One absent debtor keeps each of its splits open.
+const ACCOUNT_LIMITS: (usize, usize) = (128, 512);
 /// The most open requests and unpaid shares of a group.
-const GROUP_LIMITS: (usize, usize) = (256, 4096);
+const GROUP_LIMITS: (usize, usize) = (2048, 8192);
+/// Both limits before version 5.
+const V4_LIMITS: [(usize, usize); 2] = [(16, 256), (256, 4096)];
 
 /// A payment request that has an unpaid share.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,8 +124,10 @@ impl Ledger {
         }
         let open = self.state.requests.0.values();
         let own = open.clone().filter(|open| open.payee == payee);
+        let [account_limits, group_limits] =
+            if self.genesis.is_v5() { [ACCOUNT_LIMITS, GROUP_LIMITS] } else { V4_LIMITS };
         ensure(
-            has_capacity(own, request, ACCOUNT_LIMITS) && has_capacity(open, request, GROUP_LIMITS),
+            has_capacity(own, request, account_limits) && has_capacity(open, request, group_limits),
             Rejection::LimitReached,
         )
     }

@@ -69,7 +69,7 @@ pub enum Rejection {
     InvalidRequest,
     /// the request is no longer open; check the list of requests
     UnknownRequest,
-    /// the limit of hosts, open requests, top-ups, tickets, drawn ranges or refunded payments is reached
+    /// the limit of hosts, open requests, top-ups, tickets or refunded payments is reached
     LimitReached,
     /// the group was dissolved first; settle directly, or create a new group
     Dissolved,
@@ -117,6 +117,8 @@ pub enum Rejection {
     AmbiguousParticipants,
     /// this price code has expired, and nothing was paid; ask the vendor for a new one
     PriceCodeExpired,
+    /// this stall has recorded too many visits with the ticket, which keeps its value elsewhere; pay with another ticket
+    TicketVisitLimit,
 }
 
 impl Rejection {

@@ -123,13 +123,8 @@ pub struct Price {
 }
 
 impl Price {
-    /// Returns a price of `amount` for the start of the log.
-    pub fn new(amount: Amount, salt: u32) -> Self {
-        Self::for_log_length(amount, salt, 0)
-    }
-
     /// Returns a price of `amount` whose reference holds `salt` and the `log_length` at which it is created.
-    pub fn for_log_length(amount: Amount, salt: u32, log_length: Position) -> Self {
+    pub fn new(amount: Amount, salt: u32, log_length: Position) -> Self {
         let reference = format!("{PRICE_PREFIX}{salt:08x}-{log_length}");
         Self { amount, reference: reference.parse().expect("the reference is a valid memo") }
     }

@@ -221,7 +221,6 @@ impl Engine {
             payload.items.extend(self.ledger.sign_checkpoint(&self.secret_key));
         }
         payload.items.extend(self.report_silence());
-        payload.items.extend(self.start_price_tracking());
         let max_bytes = self.compute_entry_budget();
         self.creator.budget.last_entry_bytes = 0;
         if let Some(entries) = self.outbox.build_entries(self.get_own_account(), self.creator.unsent_nonce, max_bytes) {

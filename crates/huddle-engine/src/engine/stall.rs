@@ -1,8 +1,6 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{
-    Amount, Checkpoint, Instant, Item, KeySeed, Operation, Price, PublicKey, RecordBody, VendorIdentity,
-};
+use huddle_types::{Amount, Checkpoint, Instant, Item, KeySeed, Price, PublicKey, RecordBody, VendorIdentity};
 use rand::RngExt;
 
 use super::Engine;
@@ -43,18 +41,7 @@ impl Engine {
     /// Returns a price of `amount` with a new reference.
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;
-        Ok(Price::new(amount, self.rng.random()))
-    }
-
-    /// Returns the item that must precede the first payment of a price code, if this voter's next event may hold that.
-    pub(super) fn start_price_tracking(&self) -> Option<Item> {
-        let item = Some(Item::TrackPriceCodes).filter(|item| self.ledger.has_effect(item))?;
-        let carried = self.items.iter_queued_items().flat_map(Item::list_purchases).map(|(transfer, _)| transfer);
-        let own = self.outbox.iter_operations(self.get_final_nonce()).filter_map(|operation| match operation {
-            Operation::Purchase(purchase) => Some(&purchase.transfer),
-            _ => None,
-        });
-        carried.chain(own).any(|transfer| Price::is_reference(transfer.get_memo())).then_some(item)
+        Ok(Price::new(amount, self.rng.random(), self.ledger.log().length()))
     }
 
     /// Like [`Self::read_log`], but returns only the entries that have an order number. It scans a bounded part of the

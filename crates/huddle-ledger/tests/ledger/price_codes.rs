@@ -22,7 +22,7 @@ fn pay_price(group: &mut TestGroup, payer: AccountId, price: &Price) -> Result<(
 }
 
 fn create_price(group: &TestGroup, salt: u32) -> Price {
-    Price::for_log_length(1, salt, group.ledger.log().length())
+    Price::new(1, salt, group.ledger.log().length())
 }
 
 fn sell_order(group: &mut TestGroup, salt: u32) -> Price {
@@ -58,8 +58,8 @@ fn no_account_pays_a_paid_price_code_by_any_operation() {
         (ALICE, &price, Ok(())),
         (BOB, &price, Err(Rejection::PriceCodePaid)),
         (ALICE, &price, Err(Rejection::PriceCodePaid)),
-        (BOB, &Price::for_log_length(1, 2, 0), Ok(())),
-        (BOB, &Price::for_log_length(1, 3, u64::MAX), Err(Rejection::PriceCodeExpired)),
+        (BOB, &Price::new(1, 2, 0), Ok(())),
+        (BOB, &Price::new(1, 3, u64::MAX), Err(Rejection::PriceCodeExpired)),
         (ALICE, &plain_memo, Ok(())),
         (BOB, &plain_memo, Ok(())),
     ] {

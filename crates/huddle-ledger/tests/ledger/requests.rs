@@ -36,14 +36,37 @@ fn each_debtor_pays_or_declines_its_own_share_once() {
 #[test]
 fn open_requests_are_bounded_and_outlast_their_payee() {
     let mut group = create_funded_group(4);
-    let positions: Vec<_> = (0..16).map(|_| request_split(&mut group).unwrap()).collect();
+    let positions: Vec<_> = (0..128).map(|_| request_split(&mut group).unwrap()).collect();
     assert_eq!(request_split(&mut group), Err(Rejection::LimitReached));
     group.submit_operation(ALICE, Operation::CancelRequest(positions[0])).unwrap();
     request_split(&mut group).unwrap();
     group.submit_operation(ALICE, Operation::Leave).unwrap();
-    assert_eq!(group.ledger.iter_open_requests().count(), 16);
+    assert_eq!(group.ledger.iter_open_requests().count(), 128);
     let share = group.ledger.prepare_share_payment(positions[1], BOB).unwrap();
     assert_eq!(group.submit_operation(BOB, Operation::Transfer(share)), Ok(()));
+}
+
+/// Returns how many splits `ALICE` can make while `BOB` pays each share and `CAROL` is absent.
+fn count_splits_with_an_absent_debtor(version: GroupVersion) -> usize {
+    let mut group = TestGroup::with_voters(Genesis { version, credit_limit: 100_000, ..create_genesis(0) }, 4);
+    let split_and_pay = || {
+        let position = request_split(&mut group).ok()?;
+        group
+            .submit_operation(BOB, Operation::Transfer(group.ledger.prepare_share_payment(position, BOB).unwrap()))
+            .ok()
+    };
+    std::iter::from_fn(split_and_pay).take(300).count()
+}
+
+#[test]
+fn absent_debtor_leaves_room_for_128_splits() {
+    assert_eq!([GroupVersion::V4, GroupVersion::V5].map(count_splits_with_an_absent_debtor), [16, 128]);
+}
+
+#[test]
+#[should_panic(expected = "bug 807")]
+fn absent_debtor_never_blocks_a_split() {
+    assert_eq!(count_splits_with_an_absent_debtor(GroupVersion::V5), 300, "bug 807");
 }
 
 #[test]

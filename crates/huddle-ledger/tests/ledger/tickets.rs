@@ -242,3 +242,22 @@ fn version_3_refund_fills_the_last_ticket_as_in_its_release() {
     assert_eq!(refund_purchase_from_two_tickets(GroupVersion::V4), [1000, 100]);
     assert_eq!(refund_purchase_from_two_tickets(GroupVersion::V3), [0, 1100]);
 }
+
+#[test]
+fn ticket_pays_at_200_visits_that_alternate_with_another_stall() {
+    for (version, visit_count, rejection) in
+        [(GroupVersion::V4, 64, Rejection::LimitReached), (GroupVersion::V5, 200, Rejection::TicketVisitLimit)]
+    {
+        let (mut group, bearer) = (TestGroup::new(Genesis { version, ..create_genesis(0) }), issue_ticket(0, 10_000));
+        let customer = group.join_by_ticket(&bearer).unwrap();
+        for start in (0..visit_count).map(|index| index * 20) {
+            assert_eq!(group.pay_from_ticket(customer, &bearer, start..start + 10, 10), Ok(()), "bug 813");
+        }
+        let end = visit_count * 20;
+        assert_eq!(group.pay_from_ticket(customer, &bearer, end - 20..end - 5, 5), Ok(()));
+        assert_eq!(group.pay_from_ticket(customer, &bearer, end..end + 10, 10), Err(rejection));
+        assert!(huddle_types::codec::get_encoded_size(group.get_account(customer)) <= 16 * 1024);
+        group.certify_checkpoint();
+        group.export_statement().verify(&huddle_types::DirectVerifier).unwrap();
+    }
+}
