@@ -28,7 +28,7 @@ fn get_vendor_keys(genesis: &Genesis) -> Option<(PublicKey, PublicKey)> {
     Some((genesis.issuer, genesis.extension.vendor.as_ref()?.key))
 }
 
-fn is_stall_of_same_vendor(stall: &Genesis, genesis: &Genesis) -> bool {
+pub(crate) fn is_stall_of_same_vendor(stall: &Genesis, genesis: &Genesis) -> bool {
     get_vendor_keys(stall) == get_vendor_keys(genesis) && stall.check_limits().is_ok()
 }
 

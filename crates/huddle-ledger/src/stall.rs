@@ -3,14 +3,37 @@
 pub(crate) mod price_codes;
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, Credential, PublicKey, PurchaseTerms, RecordBody, Rejection, Transfer,
+    Account, AccountId, Amount, Balance, Credential, Genesis, GroupId, PublicKey, PurchaseTerms, RecordBody, Rejection,
+    Transfer,
 };
 
-use crate::Ledger;
 use crate::execution::ensure;
+use crate::known_stalls::is_stall_of_same_vendor;
 use crate::money::check_credit;
+use crate::{Ledger, VerifiedStatement};
+
+/// Bounds the list in each snapshot to 2 KiB. A staff statement also names the stalls beyond it.
+const MAX_LISTED_STALLS: usize = 64;
+
+impl VerifiedStatement {
+    /// Iterates over the other stalls of the vendor that this stall's staff have listed in its ledger.
+    pub fn iter_listed_stalls(&self) -> impl Iterator<Item = GroupId> {
+        self.state.v5_extension.listed_stalls.iter().copied()
+    }
+}
 
 impl Ledger {
+    /// Returns whether this stall's vendor has signed `stall`, and the state has room for it and lacks it.
+    pub(crate) fn can_list_stall(&self, stall: &Genesis) -> bool {
+        let (listed, id) = (&self.state.v5_extension.listed_stalls, stall.compute_group_id());
+        self.genesis.is_v5()
+            && self.genesis.extension.vendor.is_some()
+            && id != *self.group()
+            && listed.len() < MAX_LISTED_STALLS
+            && !listed.contains(&id)
+            && is_stall_of_same_vendor(stall, &self.genesis)
+    }
+
     /// Returns whether the balance of `account` belongs to a vendor, and not to the account's key.
     pub(crate) fn is_vendor_account(&self, account: AccountId) -> bool {
         self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)

@@ -79,6 +79,8 @@ pub(crate) struct StateExtensionV5 {
     /// The archived accounts that are open and no customers.
     pub archived_members: BTreeSet<AccountId>,
     pub price_codes: PaidPriceCodes,
+    /// The other stalls of the vendor that an [`huddle_types::Item::ListStall`] has named.
+    pub listed_stalls: BTreeSet<huddle_types::GroupId>,
 }
 
 impl State {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbridgedPurchases, AccountId, Amount, ArchivedAccount, Condition, DoubleDrawProof, EntryDigest, EntryTag,
-    ForkProof, GroupId, Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader, TicketRevocation,
-    Verifier, VoterId, codec,
+    ForkProof, Genesis, GroupId, Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader,
+    TicketRevocation, Verifier, VoterId, codec,
 };
 
 /// The number of an entry among its account's entries, from 0.
@@ -89,6 +89,8 @@ pub enum Item {
     YieldVote,
     /// Made a group of version 3 or 4 record who pays each price code. It has no effect in other versions.
     TrackPriceCodes,
+    /// Makes the state of a vendor's stall list another stall of that vendor, so that settlement expects its statement.
+    ListStall(Box<Genesis>),
 }
 
 /// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered
@@ -146,9 +148,9 @@ impl Item {
         }
     }
 
-    /// Returns whether the item is evidence against a key or a ticket, which any member may submit.
+    /// Returns whether the item is evidence about a key, a ticket or a stall, which any member may submit.
     pub fn is_proof(&self) -> bool {
-        matches!(self, Self::Expel(_) | Self::BlockTicket(_) | Self::RevokeTicket(_))
+        matches!(self, Self::Expel(_) | Self::BlockTicket(_) | Self::RevokeTicket(_) | Self::ListStall(_))
     }
 
     /// Returns the item's account entries, own or carried, unless they are abridged.

@@ -4,13 +4,14 @@ mod branches;
 mod conflicts;
 mod headers;
 mod history;
+mod stall_listing;
 mod ticket_blocks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{AccountId, AccountStatus, Event, ForkProof, Hash, Instant, Item, PublicKey};
+use huddle_types::{AccountId, AccountStatus, Event, ForkProof, Genesis, Hash, Instant, Item, PublicKey};
 
 use super::Engine;
 use crate::ForkProofView;
@@ -31,10 +32,28 @@ pub(super) struct Evidence {
     postponed: BTreeSet<PublicKey>,
     branches: branches::Branches,
     headers: headers::Headers,
+    stall_listing: stall_listing::StallListing,
     ticket_blocks: ticket_blocks::TicketBlocks,
 }
 
 impl Engine {
+    /// Returns the group's genesis record.
+    pub fn get_genesis(&self) -> &Genesis {
+        self.ledger.genesis()
+    }
+
+    /// Sets the stalls of this stall's vendor of whose staff the device is or was. Its statements then name them, and as
+    /// staff it has the ledger list them. They are not stored.
+    pub fn set_known_stalls(&mut self, now: Instant, known_stalls: Vec<Genesis>) {
+        self.begin_call(now);
+        self.evidence.stall_listing.set_known_stalls(known_stalls);
+    }
+
+    /// Returns the last argument of [`Self::set_known_stalls`].
+    pub fn get_known_stalls(&self) -> &[Genesis] {
+        self.evidence.stall_listing.get_known_stalls()
+    }
+
     /// Returns one fork proof for each key that this node knows to have forked.
     pub fn list_fork_proofs(&self) -> Vec<ForkProofView> {
         // An expulsion is permanent, so every archived record of one is current.
@@ -121,6 +140,13 @@ impl Engine {
         self.watch_for_branches();
         self.announce_skipped_tips();
         self.submit_ticket_block();
+        if self.recovery.is_ready && !self.is_customer() && !self.has_ended() {
+            for item in self.evidence.stall_listing.poll_items(self.ledger.group()) {
+                if self.ledger.has_effect(&item) {
+                    self.submit_item(item);
+                }
+            }
+        }
         while let Some(proof) = self.gossip.poll_fork_proof().or_else(|| self.consensus.poll_fork_proof()) {
             self.record_fork_proof(proof);
         }

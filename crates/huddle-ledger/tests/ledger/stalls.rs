@@ -3,8 +3,8 @@
 use huddle_ledger::PrepareError;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
 use huddle_types::{
-    AccountId, Amount, BearerTicket, Currency, Genesis, GroupVersion, InvalidGenesis, Item, Memo, Operation, Position,
-    Rejection, SecretKey, Transfer, VendorIdentity,
+    AccountId, Amount, BearerTicket, Currency, DirectVerifier, Genesis, GroupVersion, InvalidGenesis, Item, Memo,
+    Operation, Position, Rejection, SecretKey, Transfer, VendorIdentity,
 };
 
 use crate::support::{ALICE, BOB, CAROL, assert_every_snapshot_resumes, list_balances};
@@ -209,4 +209,26 @@ fn idle_stall_has_one_voter_or_at_least_four_after_any_joins_sleeps_and_leaves()
             assert_every_snapshot_resumes(&group);
         }
     }
+}
+
+#[test]
+fn a_stall_lists_only_other_stalls_that_its_vendor_signed() {
+    let identity = issue_identity(&derive_operator_key());
+    let other_vendor = VendorIdentity { seed: derive_seed("vendor", 1), ..identity.clone() };
+    let [own, other] = [0, 1].map(|index| identity.sign_stall(create_genesis(index), None));
+    let forged = Genesis { created_ms: other.created_ms + 1, ..other.clone() };
+    let list_stall = |stall: &Genesis| Item::ListStall(Box::new(stall.clone()));
+    let mut group = TestGroup::new(own.clone());
+    for stall in [&own, &other, &other, &forged, &other_vendor.sign_stall(create_genesis(2), None), &create_genesis(3)]
+    {
+        assert!(group.carry_item(list_stall(stall)).is_empty());
+    }
+    group.certify_checkpoint();
+    let statement = group.export_statement().verify(&DirectVerifier).unwrap();
+    assert_eq!(Vec::from_iter(statement.iter_listed_stalls()), [other.compute_group_id()]);
+    assert_every_snapshot_resumes(&group);
+
+    assert!(!TestGroup::new(create_genesis(0)).ledger.has_effect(&list_stall(&create_genesis(3))));
+    let old_genesis = identity.sign_stall(Genesis { version: GroupVersion::V4, ..create_genesis(0) }, None);
+    assert!(!TestGroup::new(old_genesis).ledger.has_effect(&list_stall(&other)));
 }
