@@ -147,3 +147,39 @@ test("a member deletes the finished group", async () => {
   await ben.getByText("Pay the people around you").waitFor();
   assert.equal(await ben.getByText("Camp").count(), 0);
 });
+
+test("a refunded share reads as refunded, and an unpaid one is named before and after the dissolution", async () => {
+  const radio = await startRadio();
+  const [fay, gus, hal] = [
+    await openNewWallet("fay", radio),
+    await openNewWallet("gus", radio),
+    await openNewWallet("hal", radio),
+  ];
+  await clickButton(fay, "Create a group");
+  await submitForm(fay, { "Group name": "Trip", "Your name": "Fay", Currency: "JPY", "Credit limit": "9000" });
+  for (const [name, page] of Object.entries({ Gus: gus, Hal: hal })) await joinGroup(page, name, fay);
+  await selectTab(hal, "Members");
+  for (const name of ["Fay", "Gus"]) await waitForItem(hal, "Members", name, "Voting");
+  await selectTab(hal, "Activity");
+  await clickButton(hal, "Split");
+  await submitForm(hal, { Amount: "9000", Memo: "Fuel" });
+  await clickButton(await waitForItem(fay, "Payment requests", "Fuel"), "Pay");
+  await submitForm(fay);
+  await (await waitForItem(hal, "Activity", "From Fay")).click();
+  await clickButton(hal, "Refund");
+  await submitForm(hal);
+  await waitForItem(fay, "Activity", "Refund from Hal");
+  await (await waitForItem(fay, "Activity", "Request by Hal")).click();
+  await waitForItem(fay, "Shares", "Fay", "Refunded");
+  await clickButton(fay, "Close");
+
+  await selectTab(fay, "More");
+  await clickButton(fay, "Dissolve the group");
+  await fay.getByText(/Unpaid requests of 3.?000 JPY can no longer be paid/).waitFor();
+  await submitForm(fay);
+  await clickButton(fay, "Closing statement");
+  await fay.getByText(/Only the unpaid requests below are open: 3.?000 JPY/).waitFor();
+  await waitForItem(fay, "Balances", "Gus", "Has not paid requests of", "Open requests");
+  await waitForItem(fay, "Balances", "Hal", "Has asked for", "Open requests");
+  await waitForItem(fay, "Balances", "Fay", "Even");
+});

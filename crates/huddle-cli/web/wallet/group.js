@@ -14,7 +14,7 @@ export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 export const MAX_PAGE_SIZE = 1000;
 const STREAM_LOCK = "huddle-stream";
-const ENDED_PHASES = ["left", "expelled", "dissolved", "halted"];
+const ENDED_PHASES = ["left", "expelled", "dissolved", "halted", "archived"];
 
 /**
  * @param {Schemas["Status"]["phase"]} phase

@@ -19,7 +19,6 @@ const MAX_LISTED_NAMES = 8;
 
 /** @type {Record<string, string>} */
 const STORE_NOTICE_TITLES = {
-  upgrade_unconfirmed: "Upgrade not confirmed",
   device_unconfirmed: "Is this your latest device?",
   store_replaced: "Another device votes for you",
 };
@@ -73,6 +72,12 @@ const PHASE_NOTICES = {
     icon: "lock",
     title: "This group is dissolved",
     text: "No further payment is possible.",
+  },
+  archived: {
+    tone: "neutral",
+    icon: "lock",
+    title: "This group is archived",
+    text: "An earlier release created it, so it takes no more payments. Its statement still settles. To go on, create a new group or open a new stall.",
   },
 };
 
@@ -151,7 +156,6 @@ export function createNotices(group) {
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
     createVoteNotice(group),
-    createLapsedVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
 }
@@ -165,6 +169,8 @@ function createConditionAction(group) {
   if (phase === "asleep")
     return createButton("Wake up", () => runAction("Wake up", () => group.sendCommand("wake")), "primary");
   if (phase === "joining") return createButton("Cancel the join", () => openCancelJoinForm(group));
+  if (phase === "archived")
+    return !isCustomer && createButton("Statement", () => openStatementDialog(group), "primary");
   if (phase === "dissolved")
     return !isCustomer && createButton("Closing statement", () => openStatementDialog(group), "primary");
   return (
@@ -185,19 +191,6 @@ function createVoteNotice(group) {
     title: `${names.length} of ${group.status.quorum} votes to dissolve the group`,
     text: `Voted so far: ${formatList(names, MAX_LISTED_NAMES)}.`,
   });
-}
-
-/**
- * Groups before version 4 discard the vote of a member whom they suspend.
- * @param {Group} group
- * @returns {Element | undefined}
- */
-function createLapsedVoteNotice(group) {
-  const hasVoted = group.history.entries.some(({ kind }) => kind === "dissolve");
-  if (!hasVoted || group.status.phase !== "voting" || group.isHost() || group.findOwnMember()?.has_dissolve_vote)
-    return undefined;
-  const text = "This device was out of the group for a while. Vote again under More.";
-  return createNotice({ tone: "pending", icon: "warning", title: "Your vote to dissolve has lapsed", text });
 }
 
 /**

@@ -5,6 +5,7 @@ import { formatCode } from "../common/format.js";
 import { createActivityRows, createSalesRows } from "./activity.js";
 import { scanCode } from "./codes.js";
 import { createAction, createDescriptionList } from "./components.js";
+import { runAction } from "./dialog.js";
 import { createMemberRows } from "./members.js";
 import { openDeleteForm, openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
 import { createNotices } from "./notices.js";
@@ -144,7 +145,7 @@ function createDetails(group) {
     group.isVendorStaff() && !group.replacement && createButton("Reopen on this device", () => openReopenForm(group)),
     canAct && group.isStaff() && createButton("Block a lost ticket", () => scanCode("block")),
     group.isOpen() && !isTill && createButton("Leave the group", () => openLeaveForm(group), "danger"),
-    canAct && createButton(dissolveLabel, () => openDissolveForm(group), "danger"),
+    canAct && createButton(dissolveLabel, () => runAction(dissolveLabel, () => openDissolveForm(group)), "danger"),
     group.hasEnded() &&
       createButton(
         "Delete from this device",

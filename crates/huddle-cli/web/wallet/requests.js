@@ -17,6 +17,7 @@ const MAX_LISTED_DEBTS = 3;
 const SHARE_BADGES = {
   unpaid: { text: "Unpaid", tone: "pending", icon: "clock" },
   paid: { text: "Paid", tone: "final", icon: "tick" },
+  refunded: { text: "Refunded", tone: "neutral" },
   declined: { text: "Declined", tone: "rejected", icon: "cross" },
   withdrawn: { text: "Withdrawn", tone: "neutral" },
   closed: { text: "No longer open", tone: "neutral" },

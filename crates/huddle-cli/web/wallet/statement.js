@@ -23,9 +23,9 @@ const UNCLOSED_STALL_NOTICE = {
 
 /**
  * @param {Group} group
- * @returns {void}
+ * @returns {Promise<void>}
  */
-export function openDissolveForm(group) {
+export async function openDissolveForm(group) {
   const [title, submitLabel, hostText] = group.status.stall
     ? [
         "Close the stall",
@@ -37,10 +37,23 @@ export function openDissolveForm(group) {
     ? `${hostText} This cannot be undone.`
     : `You are not a host, so this is one vote. The group ends for good once over two thirds of the voting members agree: now ${group.status.quorum}, and fewer if some leave, sleep or go out of range.`;
   // `group.requests` lacks the requests between other members.
-  const warning = !group.isVendorStaff() && createElement("p", {}, "Unpaid requests can no longer be paid here.");
+  const unpaidTotal = group.status.stall ? 0 : sumUnpaidShares(await fetchJson("GET", `${group.path}/statement`));
+  const subject = unpaidTotal > 0 ? `Unpaid requests of ${group.formatMoney(unpaidTotal)}` : "Unpaid requests";
+  const warning = !group.isVendorStaff() && createElement("p", {}, `${subject} can no longer be paid here.`);
   openSubmissionForm(group, { title, fields: [createElement("p", {}, text), warning], submitLabel }, () => ({
     dissolve: {},
   }));
+}
+
+/**
+ * @param {Schemas["StatementView"]} statement
+ * @param {(payeeId: number, debtorId: number) => boolean} isCounted
+ * @returns {number}
+ */
+function sumUnpaidShares(statement, isCounted = () => true) {
+  return statement.unpaid_requests
+    .flatMap(({ payee, shares }) => shares.filter(({ debtor }) => isCounted(payee.id, debtor.id)))
+    .reduce((sum, share) => sum + share.amount, 0);
 }
 
 /**
@@ -93,8 +106,14 @@ function createSection(title, rows) {
  * @param {Schemas["StatementView"]} statement
  * @returns {Element[]} This account's own payments come first.
  */
-function createPaymentRows(group, { payments, missing_account_count: missingCount }) {
-  const emptyText = missingCount > 0 ? "Not known until this device has every account." : "Nobody owes anything.";
+function createPaymentRows(group, statement) {
+  const { payments, missing_account_count: missingCount } = statement;
+  const unpaidTotal = sumUnpaidShares(statement);
+  const evenText =
+    unpaidTotal > 0
+      ? `Only the unpaid requests below are open: ${group.formatMoney(unpaidTotal)}.`
+      : "Nobody owes anything.";
+  const emptyText = missingCount > 0 ? "Not known until this device has every account." : evenText;
   if (payments.length === 0) return group.status.stall ? [] : [createElement("li", { class: "note" }, emptyText)];
   /** @type {(account: Schemas["AccountLabel"]) => boolean} */
   const isOwn = (account) => account.key === group.status.key;
@@ -132,13 +151,18 @@ function createUnpaidRows(group, statement) {
  * @param {Schemas["StatementView"]} statement
  * @returns {Element[]} In a stall, customers with no balance are left out.
  */
-function createBalanceRows(group, { balances }) {
-  return balances
+function createBalanceRows(group, statement) {
+  return statement.balances
     .filter(({ account, balance }) => !group.status.stall || account.id === 0 || balance !== 0)
     .map(({ account, balance, cash_held: cashHeld, owed_by_issuer: owedByIssuer, net }) => {
       const debt = `${net < 0 ? "Owes" : "Is owed"} ${group.formatMoney(Math.abs(net))}`;
-      const outcome = net !== 0 ? debt : owedByIssuer > 0 ? group.formatMoney(owedByIssuer) : "Even";
+      const claimedTotal = sumUnpaidShares(statement, (payeeId) => payeeId === account.id);
+      const unpaidTotal = sumUnpaidShares(statement, (_, debtorId) => debtorId === account.id);
+      const evenText = claimedTotal + unpaidTotal > 0 ? "Open requests" : "Even";
+      const outcome = net !== 0 ? debt : owedByIssuer > 0 ? group.formatMoney(owedByIssuer) : evenText;
       const details = [
+        claimedTotal > 0 && `Has asked for ${group.formatMoney(claimedTotal)}, which is unpaid`,
+        unpaidTotal > 0 && `Has not paid requests of ${group.formatMoney(unpaidTotal)}`,
         balance !== owedByIssuer && `Balance ${group.formatMoney(balance)}`,
         cashHeld !== 0 && `Holds ${group.formatMoney(cashHeld)} of deposited cash`,
         owedByIssuer > 0 && `The operator pays ${group.formatMoney(owedByIssuer)}`,

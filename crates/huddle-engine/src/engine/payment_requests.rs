@@ -104,7 +104,13 @@ impl Engine {
                 };
                 let Some((last_position, _)) = records.last() else { break };
                 cursor = last_position + 1;
-                for (debtor, answer) in records.iter().filter_map(|(_, record)| find_answer(record, position, payee)) {
+                for (answer_position, record) in &records {
+                    let Some((debtor, mut answer)) = find_answer(record, position, payee) else { continue };
+                    if let Some((_, payment)) = record.as_applied_transfer()
+                        && self.find_refunded_amount(*answer_position, record)? == Some(payment.amount)
+                    {
+                        answer = ShareState::Refunded;
+                    }
                     // Version 2 keeps declines out of the payee's history, so only the log shows what a withdrawal closed.
                     let is_answered = |&id: &AccountId| debtor.map_or(!is_history, |debtor| debtor == id);
                     for (_, state) in

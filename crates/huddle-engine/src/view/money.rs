@@ -108,6 +108,8 @@ pub enum ShareState {
     Withdrawn,
     /// It is another debtor's, is no longer open, and this node has not found the entry that closed it.
     Closed,
+    /// The debtor paid it, and the payee has refunded all of that payment.
+    Refunded,
 }
 
 /// The final balances, who pays whom to clear them, and the file that proves them.
