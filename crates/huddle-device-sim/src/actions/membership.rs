@@ -1,0 +1,96 @@
+//! Joins, leaves, dissolves and deletes groups.
+
+use huddle_engine::{Engine, Phase, Request, Status};
+use huddle_node::Group;
+use huddle_types::Invite;
+use rand::RngExt;
+
+use crate::history::Intent;
+use crate::world::{DeviceId, GroupIndex, KnownGroup, UserId, World};
+
+/// Has any current host of `group` create an invite.
+pub fn create_invite(world: &mut World, group: GroupIndex) -> Option<Invite> {
+    let is_current_host = |group: &Group| {
+        let status = group.get_status()?;
+        let members = group.read(|engine, _| Ok(engine.list_members()))?;
+        Ok(status.is_current && members.iter().any(|member| member.key == status.key && member.is_host))
+    };
+    let mut devices = world.users.iter().map(|user| user.device);
+    let device = devices.find(|&device| world.query_group(device, group, is_current_host) == Some(true))?;
+    let invite = world.call_group(device, "create_invite", group, Group::create_invite)?.ok()?;
+    Some(world.groups[group].invite.insert(invite).clone())
+}
+
+/// A user joins a kitty or a stall of its own vendor, which its device lacks or has left.
+pub fn join_group(world: &mut World) -> Option<()> {
+    let list_groups = |world: &World, user: UserId| {
+        let statuses = world.list_statuses(world.users[user].device);
+        let is_joined = |group| {
+            statuses.iter().any(|(each, status)| {
+                *each == group && !matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Halted)
+            })
+        };
+        Vec::from_iter(
+            (0..world.groups.len())
+                .filter(|&group| world.groups[group].vendor == world.users[user].vendor && !is_joined(group)),
+        )
+    };
+    let (user, _) = world.choose_user(|world, user| !list_groups(world, user).is_empty())?;
+    let group = world.choose(list_groups(world, user))?;
+    join_group_as(world, user, group)
+}
+
+/// Joins with a new invite, or else with the latest one, which only restores an account that is open.
+pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Option<()> {
+    let new_invite = create_invite(world, group);
+    let (device, invite) = (world.users[user].device, world.groups[group].invite.clone()?);
+    world.groups[group].members.insert(user);
+    world.history.intents.remove(&(user, group));
+    let arguments =
+        format!("{} with {} invite", world.format_group(group), if new_invite.is_some() { "a new" } else { "an old" });
+    world.call_node(device, "join", arguments, |node| node.join_group(&invite, &format!("user{user}")))?.ok()?;
+    if new_invite.is_some() {
+        world.history.intents.insert((user, group), Intent::Join);
+    }
+    Some(())
+}
+
+pub fn leave_group(world: &mut World) -> Option<()> {
+    let (user, device, group) = world.choose_membership(|_, status| !has_ended(status))?;
+    world.history.intents.remove(&(user, group));
+    world.call_group(device, "leave", group, |group| group.update(Engine::leave))?.ok()?;
+    world.history.intents.insert((user, group), Intent::Leave);
+    Some(())
+}
+
+pub fn dissolve_group(world: &mut World) -> Option<()> {
+    let is_stall_staff =
+        |group: &KnownGroup, status: &Status| group.vendor.is_some() && !status.is_customer && !has_ended(status);
+    let (_, device, group) = world.choose_membership(is_stall_staff)?;
+    request_dissolution(world, device, group)
+}
+
+pub fn request_dissolution(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
+    let id = format!("dissolve{}", world.rng.random::<u32>()).parse().expect("the id is valid");
+    world.call_group(device, "dissolve", group, |group| group.submit(id, Request::Dissolve {})).map(drop)
+}
+
+/// Staff usually save the statement first, as the operator's guide says.
+pub fn delete_group(world: &mut World) -> Option<()> {
+    let (user, device, group) = world.choose_membership(|_, status| has_ended(status))?;
+    if world.users[user].vendor.is_some() && world.rng.random_bool(0.8) {
+        let statement = crate::oracles::settlement::export_statement(world, device, group);
+        world.history.saved_statements.extend(statement);
+    }
+    let (group_id, name) = (world.groups[group].id, world.format_group(group));
+    let result = world.call_node(device, "delete", name, |node| node.delete_group(group_id, true));
+    if !matches!(result, Some(Err(_))) {
+        world.history.intents.remove(&(user, group));
+        world.history.observations.remove(&(device, group));
+    }
+    Some(())
+}
+
+fn has_ended(status: &Status) -> bool {
+    matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Dissolved | Phase::Halted)
+}

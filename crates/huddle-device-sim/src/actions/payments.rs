@@ -1,0 +1,138 @@
+//! Purchases, transfers, refunds, and their repetition under the same id.
+
+use huddle_engine::{Phase, Request, Status, SubmissionId, SubmissionState};
+use huddle_node::PurchaseOptions;
+use rand::RngExt;
+
+use super::{membership, stalls, tickets};
+use crate::history::Submission;
+use crate::observation::record_answer;
+use crate::world::{GroupIndex, UserId, World};
+
+pub fn buy(world: &mut World) -> Option<()> {
+    let (user, _) = world.choose_user(|world, user| !world.users[user].tickets.is_empty())?;
+    let vendor = world.choose(0..world.vendors.len())?;
+    let group = stalls::choose_stall(world, vendor)?;
+    let payee = world.groups[group].stall_code.as_ref()?.genesis.founder;
+    let (amount, timeout_s) = (world.rng.random_range(1..900), world.choose([Some(5), Some(15), None])?);
+    tickets::ensure_ticket(world, user);
+    send_new_submission(world, user, group, |reference| Request::Purchase {
+        payee,
+        amount,
+        reference,
+        ticket: None,
+        timeout_s,
+    })
+}
+
+pub fn pay(world: &mut World) -> Option<()> {
+    let (user, _, group) = world.choose_membership(|group, _| group.vendor.is_none())?;
+    let payee =
+        world.choose(Vec::from_iter(world.groups[group].members.iter().copied().filter(|&each| each != user)))?;
+    let (payee, amount) = (world.users[payee].key, world.rng.random_range(1..2000));
+    send_new_submission(world, user, group, |reference| Request::Transfer { payee, amount, reference })
+}
+
+/// Staff refund a sale, or a kitty's member a payment to it.
+pub fn refund(world: &mut World) -> Option<()> {
+    let is_member = |_: &_, status: &Status| !status.is_customer && status.phase != Phase::Dissolved;
+    let (user, _, group) = world.choose_membership(is_member)?;
+    let (key, is_stall) = (world.users[user].key, world.groups[group].vendor.is_some());
+    let payments = world.history.iter_applied_transfers().filter(|(each, entry)| {
+        let is_payee = is_stall || entry.counterparty.as_ref().is_some_and(|payee| payee.key == Some(key));
+        *each == group && entry.refunded_position.is_none() && is_payee
+    });
+    let payments = Vec::from_iter(payments.filter_map(|(_, entry)| Some((entry.position, entry.amount?))));
+    let (position, paid_amount) = world.choose(payments)?;
+    let amount = world.rng.random_bool(0.5).then(|| world.rng.random_range(1..=paid_amount));
+    send_new_submission(world, user, group, |reference| Request::Refund { position, amount, reference })
+}
+
+/// Sends some of a user's ids again, at times to another stall of the same vendor.
+pub fn repeat_submission(world: &mut World) -> Option<()> {
+    let list_indices = |world: &World, user| {
+        Vec::from_iter(
+            (0..world.history.submissions.len()).filter(|&index| world.history.submissions[index].user == user),
+        )
+    };
+    let (user, device) = world.choose_user(|world, user| !list_indices(world, user).is_empty())?;
+    for _ in 0..world.rng.random_range(1..=3) {
+        let indices = list_indices(world, user);
+        let start = if world.rng.random_bool(0.5) { indices.len().saturating_sub(2) } else { 0 };
+        let index = world.choose(indices[start..].to_vec())?;
+        let Submission { mut group, request, device: first_device, .. } = world.history.submissions[index].clone();
+        if matches!(request, Request::Purchase { .. }) {
+            tickets::ensure_ticket(world, user);
+            // A new device cannot know what its key has paid at other stalls (bug 271).
+            let knows_other_stalls = device == first_device;
+            if knows_other_stalls && world.history.submissions[index].device == device && world.rng.random_bool(0.3) {
+                group = stalls::choose_stall(world, world.groups[group].vendor?)?;
+            } else if world.history.submissions[index].answers.len() > 1 && !knows_other_stalls {
+                continue;
+            }
+        } else if !world.list_statuses(device).iter().any(|(each, _)| *each == group) {
+            membership::join_group_as(world, user, group)?;
+        }
+        count_repetition(world, index, group);
+        send_submission(world, index, group)?;
+    }
+    Some(())
+}
+
+fn count_repetition(world: &mut World, index: usize, group: GroupIndex) {
+    let submission = &world.history.submissions[index];
+    let user = &world.users[submission.user];
+    let is_paid = submission.answers.values().flatten().any(|answer| answer.state == SubmissionState::Applied);
+    let cases = [
+        ("at_other_stall", group != submission.group),
+        ("on_other_device", user.device != submission.device),
+        ("after_store_loss", user.store_loss_count > submission.store_loss_count),
+    ];
+    for (case, _) in cases.into_iter().filter(|(_, has_occurred)| *has_occurred) {
+        world.count(format!("repeat.{}.{case}", if is_paid { "paid" } else { "unpaid" }));
+    }
+}
+
+/// Sends the request that `build_request` makes from a new id, which must become its `reference`.
+pub fn send_new_submission(
+    world: &mut World,
+    user: UserId,
+    group: GroupIndex,
+    build_request: impl FnOnce(String) -> Request,
+) -> Option<()> {
+    let index = world.history.submissions.len();
+    let id: SubmissionId = format!("id{index}").parse().expect("the id is valid");
+    let (device, store_loss_count) = (world.users[user].device, world.users[user].store_loss_count);
+    let (request, answers) = (build_request(id.to_string()), Default::default());
+    world.history.submissions.push(Submission { user, id, request, group, device, store_loss_count, answers });
+    send_submission(world, index, group)
+}
+
+fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option<()> {
+    world.history.submissions[index].answers.entry(group).or_default();
+    let Submission { user, id, request, .. } = world.history.submissions[index].clone();
+    let (device, group_id) = (world.users[user].device, world.groups[group].id);
+    let (name, details) = match &request {
+        Request::Purchase { amount, timeout_s, .. } => ("buy", format!("{amount}, timeout {timeout_s:?}")),
+        Request::Transfer { amount, .. } => ("pay", amount.to_string()),
+        Request::Refund { position, amount, .. } => ("refund", format!("{amount:?} of position {position}")),
+        request => ("submit", format!("{request:?}")),
+    };
+    let (arguments, code) =
+        (format!("{id} in {}: {details}", world.format_group(group)), world.groups[group].stall_code.clone());
+    let result = world.call_node(device, name, arguments, |node| match (request, code) {
+        (Request::Purchase { amount, reference, ticket, timeout_s, .. }, Some(code)) => {
+            let options = PurchaseOptions { ticket, timeout_s };
+            node.pay_stall_with_options(&code, &format!("user{user}"), id, amount, reference, options)
+        }
+        (request, _) => node.get_group(group_id)?.submit(id, request),
+    });
+    if name == "buy" {
+        // A purchase joins again, unless its id is known.
+        world.history.intents.remove(&(user, group));
+    }
+    if let Ok(view) = result? {
+        record_answer(world, device, group, index, &view);
+    }
+    Some(())
+}

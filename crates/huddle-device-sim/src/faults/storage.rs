@@ -1,0 +1,73 @@
+//! Data directories that are restored, wiped or moved to another device.
+
+use huddle_node::Node;
+use rand::RngExt;
+
+use super::network::disconnect_temporarily;
+use super::process::restart_device;
+use crate::disk;
+use crate::world::{DeviceId, UserId, World};
+
+/// Saves a backup of a device, or restores the one that it has.
+pub fn restore_backup(world: &mut World) -> Option<()> {
+    let (user, device) = world.choose_user(|_, _| true)?;
+    let directory = world.devices[device].directory.clone();
+    if !disk::has_backup(&directory) || world.rng.random_bool(0.25) {
+        world.trace(format_args!("{} saves a backup", world.format_device(device)));
+        disk::save_backup(&directory);
+        return Some(());
+    }
+    world.stop_device(device);
+    disk::restore_backup(&directory, &directory);
+    start_after_store_loss(world, user, device, "restore")
+}
+
+/// Removes everything but the key from a data directory.
+pub fn wipe_device(world: &mut World) -> Option<()> {
+    let (user, device) = world.choose_user(|_, _| true)?;
+    world.stop_device(device);
+    let directory = &world.devices[device].directory;
+    disk::copy_key(directory, directory);
+    start_after_store_loss(world, user, device, "wipe")
+}
+
+/// Retires a device, and moves its data directory to a new one.
+pub fn move_data_directory(world: &mut World) -> Option<()> {
+    let (user, old_device) = world.choose_user(|_, _| true)?;
+    world.call_node(old_device, "retire_device", "", Node::retire_device)?.ok()?;
+    world.stop_device(old_device);
+    let device = world.add_device(user);
+    disk::copy_data_directory(&world.devices[old_device].directory, &world.devices[device].directory);
+    world.devices[device].has_imported_key = world.devices[old_device].has_imported_key;
+    start_after_store_loss(world, user, device, "move")
+}
+
+/// Loses a device. Its user continues on a new one, with the backup or with only the key.
+pub fn replace_device(world: &mut World) -> Option<()> {
+    let (user, old_device) = world.choose_user(|_, _| true)?;
+    world.stop_device(old_device);
+    let device = world.add_device(user);
+    let [old_directory, directory] = [old_device, device].map(|each| world.devices[each].directory.clone());
+    if disk::has_backup(&old_directory) && world.rng.random_bool(0.5) {
+        disk::restore_backup(&old_directory, &directory);
+        return start_after_store_loss(world, user, device, "replace_from_backup");
+    }
+    disk::copy_key(&old_directory, &directory);
+    world.devices[device].has_imported_key = true;
+    start_after_store_loss(world, user, device, "replace_from_key")
+}
+
+/// Makes `device` that of `user`, and starts it, often out of range.
+fn start_after_store_loss(world: &mut World, user: UserId, device: DeviceId, fault_name: &str) -> Option<()> {
+    world.count(format!("fault.{fault_name}"));
+    world.trace(format_args!("{} FAULT {fault_name}", world.format_device(device)));
+    world.users[user].device = device;
+    world.users[user].store_loss_count += 1;
+    world.history.intents.retain(|&(each, _), _| each != user);
+    world.history.observations.retain(|&(each, _), _| each != device);
+    if world.rng.random_bool(0.4) {
+        disconnect_temporarily(world, device);
+    }
+    restart_device(world, device);
+    Some(())
+}

@@ -1,0 +1,84 @@
+//! What clients sent and saw. The oracles judge a run from this alone.
+
+use std::collections::BTreeMap;
+
+use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
+
+use crate::world::{DeviceId, GroupIndex, UserId};
+
+/// A payment or refund under one id, however often and wherever its user has sent it.
+#[derive(Clone)]
+pub struct Submission {
+    pub user: UserId,
+    /// Also the request's `reference`, by which its entries are recognized.
+    pub id: SubmissionId,
+    pub request: Request,
+    /// The group to which it was sent first.
+    pub group: GroupIndex,
+    /// The device from which it was sent first.
+    pub device: DeviceId,
+    /// The user's [`store_loss_count`](crate::world::User::store_loss_count) at that time.
+    pub store_loss_count: u32,
+    /// Each group to which it was sent, with the first terminal answer from there.
+    pub answers: BTreeMap<GroupIndex, Option<Answer>>,
+}
+
+/// The part of a [`SubmissionView`] that must not change once it is terminal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Answer {
+    pub state: SubmissionState,
+    pub position: Option<u64>,
+}
+
+impl From<&SubmissionView> for Answer {
+    fn from(view: &SubmissionView) -> Self {
+        Self { state: view.state, position: view.position }
+    }
+}
+
+/// A user's last request to be in a group or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Intent {
+    Join,
+    Leave,
+}
+
+/// What one store has shown since its device's last start.
+#[derive(Default)]
+pub struct Observation {
+    /// The last traced summary of its status.
+    pub status_text: String,
+    pub log_cursor: u64,
+    pub history_cursor: u64,
+    /// The last traced summary of each submission, by its index in [`History::submissions`].
+    pub answer_texts: BTreeMap<usize, String>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub submissions: Vec<Submission>,
+    /// Every entry that any device has shown as final, by group and position.
+    pub entries: BTreeMap<(GroupIndex, u64), EntryView>,
+    /// Each acknowledged intent whose store no fault has taken since.
+    pub intents: BTreeMap<(UserId, GroupIndex), Intent>,
+    /// The statements that users saved before they deleted a stall.
+    pub saved_statements: Vec<String>,
+    pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
+}
+
+impl History {
+    /// Iterates over the applied payments and refunds that carry the reference of `submission`, with their groups.
+    pub fn iter_executions(&self, submission: &Submission) -> impl Iterator<Item = (GroupIndex, &EntryView)> {
+        self.iter_applied_transfers().filter(|(_, entry)| entry.reference == submission.id.as_str())
+    }
+
+    pub fn iter_applied_transfers(&self) -> impl Iterator<Item = (GroupIndex, &EntryView)> {
+        let entries = self.entries.iter().map(|(&(group, _), entry)| (group, entry));
+        entries.filter(|(_, entry)| entry.kind == EntryKind::Transfer && entry.result == EntryResult::Applied)
+    }
+
+    /// Returns the length of the prefix of the log of `group` in which every entry was shown.
+    pub fn measure_shown_prefix(&self, group: GroupIndex) -> u64 {
+        (0..).take_while(|&position| self.entries.contains_key(&(group, position))).count() as u64
+    }
+}

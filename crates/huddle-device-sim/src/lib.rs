@@ -1,0 +1,70 @@
+//! Simulates whole devices in virtual time, and judges what their clients saw. `docs/testing.md` describes it.
+//!
+//! A run draws its users and groups from a seed, takes random steps from `actions::ACTIONS` and `faults::FAULTS`, ends
+//! every fault, and demands convergence. Each device is the product's [`huddle_node::Device`] with real files.
+//!
+//! To add a feature, write a step that calls it through `World::call_node`, record in `History` what its client sent and
+//! saw, and check that in a module of `oracles`. Count each hard case with `World::count`, and require it in `tests/seeds.rs`.
+
+mod actions;
+mod disk;
+mod environment;
+mod faults;
+mod healing;
+mod history;
+mod observation;
+mod oracles;
+mod report;
+mod scheduler;
+mod setup;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+pub use report::{Report, sum_counts};
+use world::World;
+
+type Rng = rand::rngs::Xoshiro256PlusPlus;
+
+/// A relative weight, and an action or a fault. The function returns `None` if it cannot complete in the present state.
+type Step = (u32, fn(&mut World) -> Option<()>);
+
+/// Simulates the run of `seed` on the calling thread.
+pub fn run_seed(seed: u64) -> Report {
+    let mut world = setup::create_world(seed);
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        setup::populate_world(&mut world);
+        take_random_steps(&mut world);
+        healing::heal_world(&mut world);
+        oracles::check_final_state(&mut world);
+    }));
+    if let Err(panic) = result {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        world.report_violation("availability", format_args!("panic: {}", message.unwrap_or_default()));
+    }
+    std::mem::take(&mut world.report)
+}
+
+fn take_random_steps(world: &mut World) {
+    // A run without some kinds of steps reaches states that those would end early.
+    let mut steps = Vec::from_iter(actions::PAYMENTS);
+    steps.extend(actions::ACTIONS.iter().filter(|_| world.rng.random_bool(0.75)));
+    steps.extend(faults::FAULTS.iter().filter(|_| world.rng.random_bool(0.55)));
+    for _ in 0..world.rng.random_range(20..80) {
+        let (_, take_step) =
+            steps.choose_weighted(&mut world.rng, |(weight, _)| *weight).expect("a weight is positive");
+        if take_step(world).is_some() {
+            let range_ms = match world.rng.random_range(0..100) {
+                0..25 => 0..1,
+                25..60 => 1..400,
+                60..98 => 400..2500,
+                _ => 2500..20_000,
+            };
+            let duration = world.choose_duration(range_ms);
+            world.advance_time(duration);
+        }
+    }
+}

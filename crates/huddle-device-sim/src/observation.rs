@@ -1,0 +1,104 @@
+//! Reads every device as a client that polls would, and passes what it sees to the oracles.
+
+use huddle_engine::{Engine, EntryPage, PageQuery, Status, SubmissionView};
+use huddle_node::Node;
+
+use crate::oracles;
+use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
+
+pub fn observe_devices(world: &mut World) {
+    for device in 0..world.devices.len() {
+        if world.devices[device].node.is_none() {
+            world.history.observations.retain(|&(id, _), _| id != device);
+        }
+        for group in world.query_node(device, Node::list_groups).unwrap_or_default() {
+            match world.query_node(device, |_| group.get_status()) {
+                Some(Ok(status)) => observe_group(world, device, &status),
+                Some(Err(error)) => world.report_violation("availability", format_args!("device{device}: {error}")),
+                None => {}
+            }
+        }
+    }
+}
+
+/// Returns the index of the group of `status`, and adds the group if it is new.
+pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
+    world.groups.iter().position(|group| group.id == status.group_id).unwrap_or_else(|| {
+        let vendor_key = status.stall.as_ref().and_then(|stall| stall.vendor);
+        world.groups.push(KnownGroup {
+            id: status.group_id,
+            vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
+            stall_code: None,
+            invite: None,
+            members: world.users.iter().position(|user| user.key == status.key).into_iter().collect(),
+        });
+        world.groups.len() - 1
+    })
+}
+
+fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
+    let group = register_group(world, status);
+    let text = describe_status(world, status);
+    let observation = world.history.observations.entry((device, group)).or_default();
+    if observation.status_text != text {
+        observation.status_text.clone_from(&text);
+        world.trace(format_args!("  {} in {}: {text}", world.format_device(device), world.format_group(group)));
+        if let Some(notice) = &status.store_notice {
+            world.count(format!("notice.{}", notice.code));
+        }
+    }
+    oracles::accusations::check_status(world, device, group, status);
+    observe_entries(world, device, group);
+    for index in 0..world.history.submissions.len() {
+        let submission = &world.history.submissions[index];
+        if submission.user == world.devices[device].owner
+            && submission.answers.contains_key(&group)
+            && let Some(view) =
+                world.query_group(device, group, |each| each.read(|engine, _| engine.get_submission(&submission.id)))
+        {
+            record_answer(world, device, group, index, &view);
+        }
+    }
+}
+
+pub fn describe_status(world: &World, status: &Status) -> String {
+    let find_user = |key| world.users.iter().position(|user| user.key == key);
+    let voters = Vec::from_iter(status.voters.iter().copied().filter_map(find_user));
+    let mut parts = vec![format!("{:?}, voters {voters:?}", status.phase)];
+    parts.extend((!status.is_current).then(|| "not current".to_owned()));
+    parts.extend((status.missing_entry_count > 0).then(|| "lacks entries".to_owned()));
+    parts.extend(status.store_notice.iter().map(|notice| notice.code.clone()));
+    parts.extend(status.fault.iter().map(|fault| fault.code.clone()));
+    parts.join(", ")
+}
+
+fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
+    let read_page = |cursor, read: fn(&Engine, PageQuery) -> huddle_engine::Result<EntryPage>| {
+        let query = PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        let page = world.query_group(device, group, |each| each.read(|engine, _| read(engine, query)));
+        page.map_or((cursor, Vec::new()), |page| (page.next_cursor, page.entries))
+    };
+    let observation = &world.history.observations[&(device, group)];
+    let (log_cursor, log_entries) = read_page(observation.log_cursor, Engine::read_log);
+    let (history_cursor, own_entries) = read_page(observation.history_cursor.max(log_cursor), Engine::read_history);
+    let observation = world.history.observations.entry((device, group)).or_default();
+    (observation.log_cursor, observation.history_cursor) = (log_cursor, history_cursor);
+    for entry in log_entries.into_iter().chain(own_entries) {
+        oracles::finality::record_entry(world, device, group, entry);
+    }
+}
+
+/// Records that `device` has shown `view` for the submission at `index` of the history.
+pub fn record_answer(world: &mut World, device: DeviceId, group: GroupIndex, index: usize, view: &SubmissionView) {
+    let mut parts = vec![format!("{:?}", view.state)];
+    parts.extend(view.position.map(|position| format!("at {position}")));
+    parts.extend(view.reason.clone());
+    parts.extend(view.waiting_for.map(|reason| format!("waits for {reason:?}")));
+    let text = parts.join(" ");
+    let answer_texts = &mut world.history.observations.entry((device, group)).or_default().answer_texts;
+    if answer_texts.insert(index, text.clone()).as_ref() != Some(&text) {
+        let (device_name, group_name) = (world.format_device(device), world.format_group(group));
+        world.trace(format_args!("  {device_name} in {group_name}: {} is {text}", view.id));
+        oracles::finality::check_answer(world, device, group, index, view);
+    }
+}

@@ -1,0 +1,37 @@
+//! An id executes at most once, over all stalls of a vendor, and exactly where an answer says so.
+
+use huddle_engine::{EntryResult, SubmissionState};
+
+use crate::history::{History, Submission};
+use crate::world::World;
+
+pub fn check_executions(world: &mut World) {
+    let messages =
+        Vec::from_iter(world.history.submissions.iter().filter_map(|each| find_violation(&world.history, each)));
+    messages.into_iter().for_each(|message| world.report_violation("executions", message));
+}
+
+fn find_violation(history: &History, submission: &Submission) -> Option<String> {
+    let id = &submission.id;
+    let executions = Vec::from_iter(history.iter_executions(submission).map(|(group, entry)| (group, entry.position)));
+    if executions.len() > 1 {
+        return Some(format!("{id} was applied at each (group, position) of {executions:?}"));
+    }
+    for (&group, answer) in &submission.answers {
+        let Some(answer) = answer else { continue };
+        let executed_position = executions.iter().find(|(each, _)| *each == group).map(|(_, position)| *position);
+        let entry = answer.position.and_then(|position| history.entries.get(&(group, position)));
+        let is_consistent = match answer.state {
+            SubmissionState::Applied => {
+                entry.is_none() && executed_position.is_none() || executed_position == answer.position
+            }
+            _ => executed_position.is_none() && entry.is_none_or(|entry| entry.result == EntryResult::Rejected),
+        };
+        if !is_consistent {
+            return Some(format!(
+                "{id} read {answer:?} in group {group}, whose log applies it at {executed_position:?}"
+            ));
+        }
+    }
+    None
+}

@@ -1,0 +1,70 @@
+//! A terminal answer never changes on any device of its key, and all devices show the same entry at each position.
+
+use std::collections::btree_map::Entry;
+
+use huddle_engine::{AccountLabel, EntryView, SubmissionState, SubmissionView};
+
+use crate::history::Answer;
+use crate::world::{DeviceId, GroupIndex, World};
+
+const ORACLE: &str = "finality";
+
+/// A restored or empty store may read pending again, but never another terminal answer.
+pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, index: usize, view: &SubmissionView) {
+    let answer = Answer::from(view);
+    if answer.state == SubmissionState::Pending {
+        return;
+    }
+    let submission = &mut world.history.submissions[index];
+    let is_on_other_device = submission.device != device;
+    match *submission.answers.entry(group).or_default() {
+        None => {
+            submission.answers.insert(group, Some(answer));
+            world.count(format!("answer.{:?}.{}", answer.state, view.reason.as_deref().unwrap_or("ok")).to_lowercase());
+        }
+        Some(first) if first != answer => {
+            world.report_violation(
+                ORACLE,
+                format_args!("{} read {first:?}, and reads {answer:?} on device{device}", view.id),
+            );
+        }
+        Some(_) if is_on_other_device => world.count("answer.repeated_on_other_device"),
+        Some(_) => {}
+    }
+}
+
+/// Formats the fields that are equal on every device.
+fn describe_entry(entry: &EntryView) -> String {
+    let format_account = |account: &Option<AccountLabel>| account.as_ref().map(|account| format!("@{}", account.id));
+    let parts = [
+        Some(format!("{:?}", entry.kind)),
+        format_account(&entry.account),
+        format_account(&entry.counterparty),
+        entry.amount.map(|amount| amount.to_string()),
+        Some(entry.reference.clone()).filter(|reference| !reference.is_empty()),
+        Some(format!("{:?}", entry.result)),
+        entry.reason.clone(),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(" ")
+}
+
+pub fn record_entry(world: &mut World, device: DeviceId, group: GroupIndex, entry: EntryView) {
+    let (position, text) = (entry.position, describe_entry(&entry));
+    let name = entry.account.as_ref().map(|account| account.name.clone()).unwrap_or_default();
+    let location = format!("{} position {position}", world.format_group(group));
+    match world.history.entries.entry((group, position)) {
+        Entry::Vacant(slot) => {
+            slot.insert(entry);
+            world.trace(format_args!("    {location}: {text} ({name})"));
+        }
+        Entry::Occupied(slot) => {
+            let first_text = describe_entry(slot.get());
+            if first_text != text {
+                world.report_violation(
+                    ORACLE,
+                    format_args!("{location} read {first_text}, and reads {text} on device{device}"),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! A join or leave that a device has acknowledged takes effect, unless a fault takes its store.
+
+use huddle_engine::{EntryKind, EntryResult};
+
+use super::convergence::{GroupState, get_group_state};
+use crate::history::Intent;
+use crate::world::World;
+
+pub fn check_intents(world: &mut World) {
+    for ((user, group), intent) in world.history.intents.clone() {
+        if get_group_state(world, group) != GroupState::Running {
+            continue;
+        }
+        let key = Some(world.users[user].key);
+        let entries = world.history.entries.range((group, 0)..(group + 1, 0)).map(|(_, entry)| entry);
+        let mut own_entries = entries.filter(|entry| entry.account.as_ref().is_some_and(|account| account.key == key));
+        let last_change = own_entries.rfind(|entry| matches!(entry.kind, EntryKind::Join | EntryKind::Left));
+        let is_open = match last_change {
+            // The group may refuse an invite whose host has left since.
+            Some(entry) if entry.result == EntryResult::Rejected => continue,
+            Some(entry) => entry.kind == EntryKind::Join,
+            None => continue,
+        };
+        world.count(format!("checked.intent.{intent:?}").to_lowercase());
+        if is_open != (intent == Intent::Join) {
+            let message =
+                format!("user{user} asked to {intent:?} {}, and is_open is {is_open}", world.format_group(group));
+            world.report_violation("membership", message);
+        }
+    }
+}

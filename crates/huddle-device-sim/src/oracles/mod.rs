@@ -1,0 +1,22 @@
+//! The promises. Each module reports its violations under its own name.
+
+pub mod accusations;
+pub mod convergence;
+mod executions;
+pub mod finality;
+mod membership;
+pub mod settlement;
+mod tickets;
+
+use crate::world::World;
+
+/// Runs the checks that need a healed world. The others run at each observation.
+pub fn check_final_state(world: &mut World) {
+    convergence::count_outcomes(world);
+    membership::check_intents(world);
+    settlement::close_stalls(world);
+    executions::check_executions(world);
+    accusations::check_proofs(world);
+    tickets::check_held_value(world);
+    settlement::check_settlements(world);
+}

@@ -1,0 +1,55 @@
+//! Runs a few dozen seeds. `huddle-device-sim replay SEED` prints the trace of one that fails.
+
+use huddle_device_sim::{Report, run_seed, sum_counts};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+const SEED_COUNT: u64 = 64;
+
+/// The oracles that bugs 134, 151 and 803 still violate.
+const VIOLATED_ORACLES: &[&str] = &["executions", "finality", "membership", "settlement", "tickets"];
+
+/// The seeds must reach each of these, or else they show little.
+const REQUIRED_COUNTS: &[&str] = &[
+    "answer.applied.ok",
+    "answer.repeated_on_other_device",
+    "call.buy.crashed",
+    "call.delete.ok",
+    "call.leave.ok",
+    "call.refund.ok",
+    "call.reopen_stall.ok",
+    "checked.intent.join",
+    "checked.intent.leave",
+    "checked.settlement.exact",
+    "checked.settlement.exit_3",
+    "checked.tickets.exact",
+    "fault.crash_at_sync",
+    "fault.move",
+    "fault.partition",
+    "fault.replace_from_key",
+    "fault.restore",
+    "fault.suspend",
+    "fault.wipe",
+    "group.running",
+    "notice.renewal_needs_all_voters",
+    "repeat.paid.after_store_loss",
+    "repeat.paid.at_other_stall",
+    "repeat.paid.on_other_device",
+    "repeat.unpaid.on_other_device",
+];
+
+#[test]
+fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
+    let reports: Vec<Report> = (0..SEED_COUNT).into_par_iter().map(run_seed).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        let is_expected = |oracle| VIOLATED_ORACLES.contains(oracle);
+        assert!(report.violations.keys().all(is_expected), "seed {seed}: {:?}", report.violations);
+    }
+    let counts = sum_counts(&reports);
+    let missing = Vec::from_iter(REQUIRED_COUNTS.iter().filter(|name| !counts.contains_key(*name)));
+    assert!(missing.is_empty(), "no seed reached {missing:?}");
+}
+
+#[test]
+fn equal_seeds_give_equal_traces() {
+    (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
+}
