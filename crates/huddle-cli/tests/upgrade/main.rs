@@ -1,8 +1,10 @@
 //! The data directories and files that each release wrote with `write_fixture.py`. Every later build must open them
-//! whole, verify them, settle them to the same amounts, and continue their groups.
+//! whole, verify them, and settle them to the same amounts.
 
+mod archives;
 #[path = "../common/mod.rs"]
 mod common;
+mod golden;
 
 use std::path::Path;
 
@@ -11,9 +13,10 @@ use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::DirectVerifier;
 use serde_json::{Value, json};
 
-const RELEASES: [&str; 3] = ["v2", "v3", "v4"];
+/// The fixtures, by format version. Release 0.4.1 wrote `v4.1`, which alone has the directory `market`.
+const RELEASES: [&str; 4] = ["v2", "v3", "v4", "v4.1"];
 
-/// An unpacked archive, and a radio for its nodes.
+/// An unpacked fixture, and a radio for its nodes.
 struct Fixture(Network);
 
 impl Fixture {
@@ -35,9 +38,25 @@ impl Fixture {
         serde_json::from_str(&self.read_text(name)).unwrap()
     }
 
+    /// Returns cell number `index` among those of the CSV file `name` that start with `prefix`.
+    fn find_cell(&self, name: &str, index: usize, prefix: &str) -> String {
+        let text = self.read_text(name);
+        text.split([',', '\r', '\n']).filter(|cell| cell.starts_with(prefix)).nth(index).unwrap().to_owned()
+    }
+
+    async fn run_command(&self, line: &str) -> CommandOutput {
+        let mut command = build_command(&Vec::from_iter(line.split_whitespace()));
+        CommandOutput::capture(command.current_dir(&self.0.directory)).await
+    }
+
     async fn run_json(&self, line: &str) -> Value {
-        let mut command = build_command(&Vec::from_iter(line.split_whitespace().chain(["--json"])));
-        CommandOutput::capture(command.current_dir(&self.0.directory)).await.expect_json(0)
+        self.run_command(&format!("{line} --json")).await.expect_json(0)
+    }
+
+    async fn settle_market(&self) -> Value {
+        let issuer = self.read_text("market/issuer.txt");
+        let lists = "--tickets market/tickets.csv --vendors market/vendors.csv";
+        self.run_json(&format!("settle market/statements --issuer {issuer} {lists}")).await
     }
 
     async fn settle_statements(&self) -> Value {
@@ -48,6 +67,13 @@ impl Fixture {
     async fn save_statement(&self, phone: &Phone) {
         let path = self.0.directory.path().join(format!("statements/{}.json", phone.name));
         phone.run_json(&["statement", "--output", path.to_str().unwrap()]).await;
+    }
+}
+
+impl Phone {
+    /// Like [`Phone::wait_for_balance`], in the group that a command selects by default.
+    async fn wait_for_selected_balance(&self, expected_balance: i64) {
+        common::wait_until(async || self.run_json(&["balance"]).await["final"] == expected_balance).await;
     }
 }
 
@@ -79,6 +105,8 @@ async fn files_verify_and_settle_as_they_did() {
         }
         assert_extends(&fixture.settle_statements().await, &fixture.read_json("settlement/settlement.json"), release);
     }
+    let fixture = Fixture::unpack(&["v4.1"]).await;
+    assert_extends(&fixture.settle_market().await, &fixture.read_json("market/settlement/settlement.json"), "market");
 }
 
 #[tokio::test]
@@ -101,49 +129,7 @@ async fn each_node_opens_alone_with_every_entry_ticket_and_submission() {
     }
 }
 
-#[tokio::test]
-async fn kitty_continues_with_its_pending_payment_open_split_suspended_member_and_invite() {
-    for release in RELEASES {
-        let fixture = Fixture::unpack(&[release]).await;
-        let mut phones = Vec::new();
-        for name in ["Ann", "Ben", "Cleo", "Dev", "Eva", "Newcomer"] {
-            phones.push(fixture.0.start_phone(name).await);
-        }
-        let [ann, ben, _, dev, eva, newcomer] = &phones[..] else { unreachable!() };
-        ben.run_json(&["wait", "pending"]).await;
-        dev.run_json(&["pay-request", &dev.run_json(&["requests"]).await[0]["position"].to_string()]).await;
-        eva.run_json(&["pay", "Ben", "5"]).await;
-        newcomer.run_json(&["join", &fixture.read_text("invite.txt"), "--name", "Newcomer"]).await;
-        newcomer.run_json(&["pay", "Ben", "7"]).await;
-        let balance_before = fixture.read_json("Ben.json")["balance"]["final"].as_i64().unwrap();
-        ben.wait_for_balance(balance_before - 400 + 1000 + 500 + 700).await;
-        ann.run_json(&["dissolve"]).await;
-        assert_eq!(ann.run_json(&["statement"]).await["is_closed"], true);
-    }
-}
-
-#[tokio::test]
-async fn stall_continues_with_its_code_tickets_top_up_and_pending_purchase() {
-    for release in RELEASES {
-        let fixture = Fixture::unpack(&[release]).await;
-        let (vendor, ada) = (fixture.0.start_phone("Tia").await, fixture.0.start_phone("Ada").await);
-        // From version 3 a purchase lapses within a minute, so an archive cannot hold a pending one.
-        let pending_amount = if release == "v2" { 100 } else { 0 };
-        if pending_amount > 0 {
-            ada.run_json(&["wait", "pending"]).await;
-        }
-        ada.run_json(&["top-up", &fixture.read_text("top-up.txt")]).await;
-        let newcomer = fixture.0.start_phone("Newcomer").await;
-        newcomer.run_json(&["ticket", "add", &fixture.read_text("ticket.txt")]).await;
-        newcomer.run_json(&["buy", &fixture.read_text("code.txt"), "9"]).await;
-        vendor.wait_for_balance(1600 + pending_amount + 900).await;
-        fixture.save_statement(&vendor).await;
-        let settlement = fixture.settle_statements().await;
-        assert_eq!(["Tia", "Ada"].map(|name| get_payout(&settlement, name)), [2500 + pending_amount, 500], "{release}");
-    }
-}
-
-/// The archive holds every event that the two founders journaled, so the replay passes through each join, departure,
+/// The fixture holds every event that the two founders journaled, so the replay passes through each join, departure,
 /// suspension and checkpoint. A changed rule would start other checkpoints than those that the events sign.
 #[tokio::test]
 async fn version_2_events_replay_from_genesis_to_the_same_log() {
@@ -158,43 +144,13 @@ async fn version_2_events_replay_from_genesis_to_the_same_log() {
 }
 
 #[tokio::test]
-async fn version_2_stall_refuses_returned_value_before_a_draw_is_signed() {
+async fn confirm_upgrade_durably_enables_the_tickets_of_release_0_1() {
     let fixture = Fixture::unpack(&["v2"]).await;
-    let (vendor, ada) = (fixture.0.start_phone("Tia").await, fixture.0.start_phone("Ada").await);
-    for phone in [&vendor, &ada] {
-        phone.run_json(&["confirm-upgrade"]).await;
-    }
-    let (till, customer) = (fixture.0.start_phone("Till").await, fixture.0.start_phone("Newcomer").await);
-    till.run_json(&["create", "Burgers", "--issuer", &fixture.read_text("issuer.txt")]).await;
-    let value = customer.run_json(&["ticket", "add", &fixture.read_text("ticket.txt")]).await["value"].take();
-    let (code, amount) = (till.run_text(&["invite", "--stall"]).await, (value.as_u64().unwrap() / 100).to_string());
-    let position = customer.run_json(&["buy", code.trim(), &amount]).await["position"].to_string();
-    till.run_json(&["refund", &position]).await;
-    let has_whole_value = async || customer.run_json(&["ticket", "list"]).await[0]["remaining"] == value;
-    common::wait_until(has_whole_value).await;
-    let result = customer.run_command(&["buy", &fixture.read_text("code.txt"), "1", "--json"]).await;
-    assert_eq!(result.expect_json(3)["reason"], "returned_value_refused");
-    assert!(has_whole_value().await);
-}
-
-#[tokio::test]
-async fn confirm_upgrade_durably_enables_a_version_2_store_and_its_tickets() {
-    let fixture = Fixture::unpack(&["v2"]).await;
-    let mut till = fixture.0.start_phone("Tia").await;
-    common::wait_until(async || till.run_json(&["status"]).await["store_notice"]["code"] == "upgrade_unconfirmed")
-        .await;
-    assert_ne!(till.run_json(&["status"]).await["phase"], "voting");
-    till.run_json(&["confirm-upgrade"]).await;
-    assert_eq!(till.run_json(&["status"]).await["store_notice"], Value::Null);
-    till.process.kill().await.unwrap();
-
-    let till = fixture.0.start_phone("Tia").await;
-    assert_eq!(till.run_json(&["status"]).await["store_notice"], Value::Null);
-    let ada = fixture.0.start_phone("Ada").await;
+    let mut ada = fixture.0.start_phone("Ada").await;
     assert_eq!(ada.run_json(&["ticket", "list"]).await[0]["is_unconfirmed"], true);
     ada.run_json(&["confirm-upgrade"]).await;
+    ada.process.kill().await.unwrap();
+    let ada = fixture.0.start_phone("Ada").await;
     assert_eq!(ada.run_json(&["ticket", "list"]).await[0]["is_unconfirmed"], false);
-    ada.run_json(&["wait", "pending"]).await;
-    ada.run_json(&["buy", &fixture.read_text("code.txt"), "1"]).await;
-    till.wait_for_balance(1600 + 100 + 100).await;
+    assert_eq!(ada.run_json(&["status"]).await["phase"], "archived");
 }
