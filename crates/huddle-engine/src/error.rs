@@ -70,6 +70,8 @@ pub enum Error {
         "a release before 0.5 founded this group, so it is a read-only archive; settle up from its statement, and found a new group or stall, or ask for its code (tickets keep their value)"
     )]
     GroupArchived,
+    #[error("this device had not fetched those entries before the group became an archive; ask another member")]
+    ArchiveIncomplete,
     #[error("the node has halted this group: {0}")]
     Halted(String),
     #[error("storage failed: {0}; check the device's free space, then retry")]
@@ -135,6 +137,16 @@ impl Error {
         )
     }
 
+    /// Returns the error as an archive reports it. An archive fetches nothing, so a retry cannot succeed.
+    pub fn for_archive(self) -> Self {
+        match self {
+            Self::NotCaughtUp | Self::LogUnavailable { .. } | Self::NotCertified | Self::ChainUnavailable => {
+                Self::ArchiveIncomplete
+            }
+            error => error,
+        }
+    }
+
     /// Returns the error's category.
     pub fn get_class(&self) -> ErrorClass {
         self.get_code_and_class().1
@@ -155,6 +167,7 @@ impl Error {
             Self::NotCaughtUp => ("not_caught_up", ErrorClass::Retryable),
             Self::LogUnavailable { .. } => ("log_unavailable", ErrorClass::Retryable),
             Self::LogDiscarded { .. } => ("log_unavailable", ErrorClass::Conflict),
+            Self::ArchiveIncomplete => ("log_unavailable", ErrorClass::Conflict),
             Self::NotCertified => ("not_certified", ErrorClass::Retryable),
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_consensus::{Consensus, MAX_DEPTH, Output};
-use huddle_types::{Event, EventCodec, LogRecord, Verifier};
+use huddle_types::{Entries, Event, EventCodec, Item, LogRecord, Operation, Verifier};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, base64::Base64};
@@ -21,6 +21,36 @@ pub(crate) const REPLAY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
+
+/// Returns whether release 0.4 decodes `item`. The matches are exhaustive, so that a new variant must be classified.
+fn is_known_before_v5(item: &Item) -> bool {
+    let is_known_operation = |operation: &Operation| {
+        use Operation::*;
+        match operation {
+            Transfer(_) | Join(_) | Resume { .. } | Suspend | Leave | Deposit(_) | AppointHost(_) | Request(_) => true,
+            CancelRequest(_) | Dissolve | Barrier { .. } | Purchase(_) | PurchaseRefund(_) | Split(_) => true,
+            Void { .. } | VoteToDissolve => false,
+        }
+    };
+    let are_known =
+        |entries: &Entries| entries.conditions.is_empty() && entries.operations.iter().all(is_known_operation);
+    match item {
+        Item::Own(entries) => are_known(entries),
+        Item::Carried(signed) => are_known(&signed.entries),
+        Item::CheckpointSignature { .. }
+        | Item::RequestCheckpoint
+        | Item::Expel(_)
+        | Item::BlockTicket(_)
+        | Item::Revive(_)
+        | Item::ReportSilence(_)
+        | Item::RevokeTicket(_)
+        | Item::CarriedPurchases(_)
+        | Item::RevivalPart(_)
+        | Item::YieldVote
+        | Item::TrackPriceCodes => true,
+        Item::ListStall(_) => false,
+    }
 }
 
 /// One [`EventCodec`] stream, in which each event follows those that admitted its voter.
@@ -57,8 +87,10 @@ impl Tail {
         let (mut consensus, mut records) = (ledger.create_consensus(), Vec::new());
         while !input.is_empty() {
             check_deadline()?;
-            let unverified = (codec.decode_event(ledger.group(), &mut input))
-                .map_err(|_| ProofError::Invalid("the events after the checkpoint do not decode"))?;
+            // The members of an older group could not decode what version 5 added, so no such event is part of its DAG.
+            let unverified = (codec.decode_event(ledger.group(), &mut input).ok())
+                .filter(|event| ledger.genesis().is_v5() || event.body().payload.items.iter().all(is_known_before_v5))
+                .ok_or(ProofError::Invalid("the events after the checkpoint do not decode"))?;
             // A node keeps the events of a voter that it has retired since, and they have no effect.
             let Some(voter) = ledger.roster().find_voter(unverified.id().voter) else { continue };
             // No node admits such an event. One election step over longer chains could exceed `timeout` by itself.
@@ -107,10 +139,13 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use huddle_types::{DirectVerifier, EventBody, EventId, EventRef, Hash, VoterId};
+    use huddle_types::{
+        Condition, DirectVerifier, EventBody, EventId, EventRef, Genesis, GroupVersion, Hash, MemberDigest, Rejection,
+        SignedEntries, VoterId,
+    };
 
     use super::*;
-    use crate::testing::{FOUNDER, create_genesis, derive_key};
+    use crate::testing::{FOUNDER, TestGroup, create_genesis, derive_key};
 
     fn sign_child(parent: Option<EventRef>) -> Arc<Event> {
         let id = EventId { voter: VoterId(0), sequence: parent.map_or(0, |parent| parent.id.sequence) + 1 };
@@ -143,6 +178,30 @@ mod tests {
             .map(|index| sign_child(Some(EventRef { id: missing_id, hash: Hash::compute("missing", &index) })));
         let result = count_blocks(forks.chain(sign_chain(999)), Duration::from_millis(1));
         assert!(matches!(result, Err(ProofError::ReplayTimeout(_))), "{result:?}");
+    }
+
+    #[test]
+    fn older_group_refuses_the_events_that_its_release_could_not_decode() {
+        let build_entries = |operation| Entries::new(0, 0, vec![operation]);
+        let condition = Condition::Members(MemberDigest([0; 8]));
+        let cases = [
+            (build_entries(Operation::Suspend), true),
+            (build_entries(Operation::VoteToDissolve), false),
+            (build_entries(Operation::Void { reason: Rejection::Lapsed }), false),
+            (Entries { conditions: vec![(0, condition)], ..build_entries(Operation::Suspend) }, false),
+        ];
+        for version in [GroupVersion::V2, GroupVersion::V3, GroupVersion::V4, GroupVersion::V5] {
+            let genesis = Genesis { version, ..create_genesis(0) };
+            let group = TestGroup::new(genesis);
+            for (entries, is_released) in cases.clone() {
+                let signed = SignedEntries::sign(group.ledger.group(), entries.clone(), &derive_key(FOUNDER));
+                for item in [Item::Own(entries), Item::Carried(Box::new(signed))] {
+                    let tail = Tail::from_iter([Arc::new(group.sign_event(FOUNDER, vec![item.clone()]))]);
+                    let result = group.ledger.clone().execute_tail(&tail, &DirectVerifier);
+                    assert_eq!(result.is_ok(), is_released || version == GroupVersion::V5, "{version:?} {item:?}");
+                }
+            }
+        }
     }
 
     #[test]

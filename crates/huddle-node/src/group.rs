@@ -80,6 +80,10 @@ impl Stalls {
     }
 }
 
+fn convert_error(engine: &Engine, error: huddle_engine::Error) -> Error {
+    if engine.is_archive() { error.for_archive() } else { error }.into()
+}
+
 impl Group {
     /// Returns a group that is not running yet.
     pub(crate) fn new(id: GroupId, context: Arc<Context>) -> Self {
@@ -153,13 +157,13 @@ impl Group {
             MutexGuard::unlocked(&mut state, || self.handle_timeout());
         }
         let engine = state.as_ref().map_err(|reason| self.create_unavailable_error(reason))?;
-        Ok(query(engine, self.0.context.environment.read_monotonic())?)
+        query(engine, self.0.context.environment.read_monotonic()).map_err(|error| convert_error(engine, error))
     }
 
     /// Runs `command` on the engine with the present time, then sends what it produced and notifies subscribers.
     /// `command` must not call into the node.
     pub fn update<T>(&self, command: impl FnOnce(&mut Engine, Instant) -> huddle_engine::Result<T>) -> Result<T> {
-        Ok(self.drive_engine(command)??)
+        self.drive_engine(|engine, now| command(engine, now).map_err(|error| convert_error(engine, error)))?
     }
 
     /// Like [`Self::update`]. If `command` fails for lack of an entry that may be final at another member, this runs it
@@ -275,9 +279,14 @@ impl Group {
     }
 
     /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
+    /// Fails with `group_archived` if it is in progress in an archive.
     pub async fn wait_for_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        self.wait_until(|engine| Ok(Some(engine.get_submission(id)?).filter(|submission| !submission.is_in_progress())))
-            .await
+        self.wait_until(|engine| match engine.get_submission(id)? {
+            submission if !submission.is_in_progress() => Ok(Some(submission)),
+            _ if engine.is_archive() => Err(huddle_engine::Error::GroupArchived),
+            _ => Ok(None),
+        })
+        .await
     }
 
     pub(crate) fn handle_frames(&self, frames: &[Frame]) {

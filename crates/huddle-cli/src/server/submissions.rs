@@ -141,7 +141,11 @@ async fn wait_for_outcome(
         // A stored submission stays pending when the node stops.
         && !matches!(outcome, Err(huddle_node::Error::GroupUnavailable { .. }))
     {
-        return Ok(Json(outcome?));
+        match outcome {
+            // It stays pending. An immediate answer would make a polling client spin.
+            Err(huddle_node::Error::Engine(huddle_engine::Error::GroupArchived)) => tokio::time::sleep(timeout).await,
+            outcome => return Ok(Json(outcome?)),
+        }
     }
     Ok(Json(submission))
 }

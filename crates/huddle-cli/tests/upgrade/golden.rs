@@ -18,7 +18,7 @@ const VARIABLE_FIELDS: [(&str, &[&str]); 5] = [
 /// Asserts that `actual` is the final form of the `expected` error: what an archive lacks never arrives.
 #[track_caller]
 fn assert_final_error(actual: &Value, expected: &Value, context: &str) {
-    let expected_code = if expected["retryable"] == true { "archive_incomplete".into() } else { expected["code"].clone() };
+    let expected_code = if expected["retryable"] == true { "log_unavailable".into() } else { expected["code"].clone() };
     assert_eq!((&actual["code"], &actual["retryable"]), (&expected_code, &false.into()), "{context}");
 }
 

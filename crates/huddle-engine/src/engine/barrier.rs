@@ -76,6 +76,7 @@ impl Engine {
     /// Returns whether queries show every entry that was final at `barrier`. Fails with [`Error::NotCaughtUp`] if that
     /// takes over 3 s. A [`Notification::StatusChanged`] follows each change of the result.
     pub fn has_passed_barrier(&self, barrier: Barrier) -> Result<bool> {
+        self.check_not_archive()?;
         let is_passed = barrier.number <= self.barriers.last_reported;
         if is_passed || self.now < barrier.deadline { Ok(is_passed) } else { Err(Error::NotCaughtUp) }
     }
