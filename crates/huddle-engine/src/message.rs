@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 pub use self::replication::{
     ChainMissing, Confirmation, GapQuery, GapReply, HandoverQuery, ReplicationMessage, Salt, Signed, SignedContent,
 };
-pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, VoterState};
+pub use crate::signer::Claim;
+pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, UserConfirmation, VoterState};
 pub use crate::stall_clock::{ClockQuery, ClockReply};
 
 /// The payload of a link message. The order of the variants is part of the wire format.
@@ -39,8 +40,8 @@ pub enum Message {
     Replication(ReplicationMessage),
     /// The sender lacks the certificate chain from genesis.
     ChainMissing(Box<Signed<ChainMissing>>),
-    /// Part of the check of stores of format version 2, with the sender's signature.
-    StoreReport(Box<StoreReport>, Signature),
+    /// The only voter has lost its store, and signs that.
+    LostStore(Signature),
     /// What the sender holds, where no voter gossips.
     Beacon(Beacon),
     /// A [`Message::Carry`] that also asks for what the sender's next entries need.
@@ -73,19 +74,6 @@ pub enum Beacon {
     },
     /// It has the closing certificate.
     Closed,
-}
-
-/// What a voter asks and answers about stores that may be backups.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreReport {
-    /// The sender.
-    pub key: PublicKey,
-    /// The last own event in its store and a random salt, if it asks for approvals.
-    pub request: Option<(EventId, [u8; 8])>,
-    /// The hashes of the requests for which it knows of no later event.
-    pub approved_requests: Vec<[u8; 8]>,
-    /// False if its own store is known to be lost or restored.
-    pub has_store: bool,
 }
 
 /// An epoch, and a short hash of its roster.

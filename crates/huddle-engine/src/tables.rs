@@ -9,13 +9,10 @@ use huddle_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
-use crate::signer::{Signer, SignerExtension};
+use crate::signer::Signer;
 
 pub(crate) const LOCAL_STATE: Table<(), LocalState> = Table::new("engine.local_state");
 pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
-pub(crate) const SIGNER_EXTENSION: Table<(), SignerExtension> = Table::new("engine.signer_extension");
-/// The voter id that this store held, with no signed renewal, when its device was retired.
-pub(crate) const RETIRED_VOTER: Table<(), VoterId> = Table::new("engine.retired_voter");
 /// By submission id. A final submission's position has the id as its label in the store.
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].

@@ -55,7 +55,7 @@ pub use prepare::{PrepareError, split_expense};
 pub use proof_file::{MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, mark_ticket_evidence, verify_proof_file};
 pub use receipt::Receipt;
 pub use refund::get_refunded_total;
-pub use renewal::{Cut, Renewal, RenewalError, get_max_lost_count};
+pub use renewal::{Cut, Renewal, RenewalError, StoreStatus, Support, assess_support, get_max_lost_count};
 pub use requests::OpenRequest;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use statement::{Statement, VerifiedStatement};

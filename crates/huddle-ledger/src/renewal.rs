@@ -81,6 +81,64 @@ pub fn get_max_lost_count(roster: &Roster) -> usize {
     if voter_count < PASSING_VOTER_COUNT { (2 * roster.get_quorum()).saturating_sub(voter_count + 1) } else { 0 }
 }
 
+/// What one voter contributes to a renewal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoreStatus {
+    /// It has the store that owns its id, and vouches for no other cut.
+    Intact,
+    /// It has lost that store, but runs on the device that held it. The device vouches for no other cut.
+    LostOnSameDevice,
+    /// It has a copy of a retired store, which shows that no device vouches under its id.
+    Retired,
+    /// It cannot exclude that another of its devices vouches for another cut.
+    Lost,
+}
+
+impl StoreStatus {
+    /// Returns the status of a voter of which only `is_lost` is known.
+    pub fn from_loss(is_lost: bool) -> Self {
+        if is_lost { Self::Lost } else { Self::Intact }
+    }
+
+    /// An honest voter's weights in two different renewals of one roster add up to at most 2.
+    fn get_weight(self) -> usize {
+        match self {
+            Self::Intact | Self::LostOnSameDevice => 2,
+            Self::Retired => 1,
+            Self::Lost => 0,
+        }
+    }
+}
+
+/// What the stores of a roster allow, from the least to the most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Support {
+    /// A quorum may have ordered entries that no intact store descends from.
+    Insufficient,
+    /// The renewal keeps what the roster has ordered, but other devices of its voters may have renewed it already.
+    NeedsConfirmation,
+    /// No other renewal of the roster has this level of support.
+    Sufficient,
+}
+
+/// Returns what the stores of `roster` allow.
+///
+/// With `f` dishonest voters of `n`, the weights in two renewals add up to at most `2(n - f) + 4f`. So at most one has
+/// a weight above `n + f`. If only `h` intact stores count, that is `2h - n > f`.
+pub fn assess_support(roster: &Roster, get_status: impl Fn(&PublicKey) -> StoreStatus) -> Support {
+    let statuses = Vec::from_iter(roster.voters.iter().map(|voter| get_status(&voter.key)));
+    let lost_count = statuses.iter().filter(|&&status| status != StoreStatus::Intact).count();
+    let weight: usize = statuses.iter().map(|status| status.get_weight()).sum();
+    let max_dishonest_count = statuses.len().saturating_sub(1) / 3;
+    if lost_count > get_max_lost_count(roster) {
+        Support::Insufficient
+    } else if lost_count == 0 || weight > statuses.len() + max_dishonest_count {
+        Support::Sufficient
+    } else {
+        Support::NeedsConfirmation
+    }
+}
+
 /// Why a cut cannot be renewed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
@@ -101,6 +159,8 @@ pub enum RenewalError {
 pub struct Renewal {
     /// The keys that must endorse the cut, and then sign [`Self::list_checkpoints`].
     pub keys: BTreeSet<PublicKey>,
+    /// The roster of the cut, and the next one if the virtual events reach it. Each must [support](assess_support) the renewal.
+    pub rosters: Vec<Roster>,
     /// The ledger after each block, and the outcome with all the records since the previous one.
     blocks: Vec<(Ledger, BlockOutcome)>,
     first_unsigned_index: usize,
@@ -147,16 +207,21 @@ impl Replay {
     }
 
     /// Adds virtual events, each of which descends from all earlier events, until no event of `cut` is live.
-    fn order_cut(&mut self, cut: &Cut) -> Result<(), RenewalError> {
+    /// Returns the rosters that have ordered them.
+    fn order_cut(&mut self, cut: &Cut) -> Result<Vec<Roster>, RenewalError> {
+        let mut rosters: Vec<Roster> = Vec::new();
         let mut tips: BTreeMap<VoterId, EventRef> =
             cut.tips.iter().filter(|tip| tip.id.sequence > 0).map(|tip| (tip.id.voter, *tip)).collect();
         for index in 0..MAX_VIRTUAL_ROUND_COUNT * cut.tips.len() {
             let roster = &self.ledger.roster;
-            let lost_count = roster.voters.iter().filter(|voter| cut.resumes.contains_key(&voter.key)).count();
-            ensure(lost_count <= get_max_lost_count(roster), RenewalError::TooManyLost)?;
+            if rosters.last().is_none_or(|last| last.epoch != roster.epoch) {
+                let support = assess_support(roster, |key| StoreStatus::from_loss(cut.resumes.contains_key(key)));
+                ensure(support != Support::Insufficient, RenewalError::TooManyLost)?;
+                rosters.push(roster.clone());
+            }
             let is_real = |event: &Arc<Event>| !cut.excludes_event(event.id());
             if !self.consensus.iter_complete_events().any(is_real) || self.ledger.is_closed() {
-                return Ok(());
+                return Ok(rosters);
             }
             let voter = roster.voters[index % roster.voters.len()].id;
             let body = EventBody {
@@ -194,7 +259,7 @@ impl Renewal {
         ensure(live_ids.len() == replay.consensus.get_live_event_count(), RenewalError::Fork)?;
         let keys = replay.ledger.iter_renewal_voters().map(|voter| voter.key).collect();
 
-        replay.order_cut(cut)?;
+        let rosters = replay.order_cut(cut)?;
         // No honest voter has signed a checkpoint that only virtual events lead to, so it has no certificate.
         replay.ledger.pending.take_if(|pending| pending.checkpoint.height > cut.height);
         let (first_unsigned_index, mut is_replaced) = (replay.blocks.len(), false);
@@ -207,7 +272,7 @@ impl Renewal {
         if let Some(certificate) = replay.ledger.pending.clone() {
             replay.push_block(BlockOutcome { certificate: Some(certificate), ..BlockOutcome::default() });
         }
-        Ok(Self { keys, blocks: replay.blocks, first_unsigned_index, initial_log, leaves: replay.leaves })
+        Ok(Self { keys, rosters, blocks: replay.blocks, first_unsigned_index, initial_log, leaves: replay.leaves })
     }
 
     /// Lists the checkpoints that need signatures, oldest first.

@@ -251,7 +251,7 @@ impl Engine {
             return Some((0, prefix));
         }
         // A grant of a voter id is read from the whole history.
-        if !self.has_unknown_entries() || !self.signer.is_verified() || self.signer.is_unconfirmed() {
+        if !self.has_unknown_entries() || !self.signer.is_verified() {
             return None;
         }
         // The unknown entries may never arrive, and later ranges hold the results of the requests that did not wait.

@@ -35,7 +35,6 @@ mod signing;
 mod stall;
 mod start;
 mod statements;
-mod store_check;
 mod submissions;
 mod tickets;
 mod watchdog;
@@ -116,9 +115,7 @@ pub struct Engine {
     renewal: renewal::RenewalState,
     replacement_ping: replacement_ping::ReplacementPing,
     report: report::Report,
-    store_check: store_check::StoreCheck,
     watchdog: watchdog::Watchdog,
-    watermark: signing::Watermark,
 
     fault: Option<Fault>,
     /// Whether this run has heard no member and has had nothing to order.
@@ -308,7 +305,6 @@ impl Engine {
             self.request_carrier();
         }
         self.send_announcement();
-        self.send_store_report();
         self.send_attestation_query();
         self.send_due_beacon();
         self.send_gossip_frames();
@@ -355,7 +351,7 @@ impl Engine {
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
             Ok(Message::ChainMissing(signed)) => self.handle_missing_chain(&signed),
             Ok(Message::Replication(message)) => self.handle_replication_message(sender, message),
-            Ok(Message::StoreReport(report, signature)) => self.handle_store_report(sender, &report, &signature),
+            Ok(Message::LostStore(signature)) => self.handle_loss_report(sender, &signature),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
                 self.handle_attestation_query(sender, salt, &replied_voters)

@@ -54,7 +54,6 @@ impl Engine {
     pub(super) fn expire_freshness(&mut self) {
         let Recovery { is_ready, target_length, .. } = self.recovery;
         self.recovery = Recovery { is_ready, target_length, ..Recovery::default() };
-        self.expire_announcements();
         self.report.mark_outdated();
         (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
     }
@@ -90,7 +89,7 @@ impl Engine {
         self.creator
             .voter
             .filter(|_| is_roster_proven)
-            .filter(|_| self.recovery.is_ready && self.signer.get_pledge().is_none() && !self.signer.is_unconfirmed())
+            .filter(|_| self.recovery.is_ready && self.signer.get_pledge().is_none())
     }
 
     pub(super) fn verify_own_sequence(&mut self) {

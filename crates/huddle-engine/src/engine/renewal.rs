@@ -1,26 +1,30 @@
 //! Runs a renewal: connects [`Negotiation`] and [`Renewal`] to the link, the signer and the store.
 
+mod loss_report;
 mod notice;
+mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
-use huddle_link::{MemberId, Recipient, TrafficClass};
+use huddle_link::{MemberId, Recipient, Sender, TrafficClass};
 use huddle_store::Result as StoreResult;
 use huddle_types::{EventRef, GroupId, Hash, Height, Instant, LogRecord, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use self::loss_report::{LossReports, find_sole_voter};
+use self::plan::Plan;
 use super::Engine;
 use super::start::load_ledger;
 use crate::message::Message;
 use crate::outbox::ChainHead;
-use crate::signer::hash_entry;
 use crate::signer::negotiation::{
-    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Stage, VoterState, build_resume_salt,
-    hash_endorsement, is_from_known_device,
+    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Permission, Stage, UserConfirmation, VoterState,
+    hash_endorsement, list_voter_ids,
 };
+use crate::signer::{Claim, hash_entry};
 use crate::{Notification, StoreNotice};
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
@@ -37,31 +41,23 @@ const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
 /// Of the voters that hold the same tips or agreement, about this many send them in each interval.
 const SENDER_COUNT: u32 = 3;
 
-/// A renewal whose checkpoints this voter has signed.
-struct Signing {
-    cut: Cut,
-    renewal: Renewal,
-    digests: Vec<Hash>,
-    signatures: BTreeMap<PublicKey, Vec<Signature>>,
-}
-
 #[derive(Default)]
 pub(super) struct RenewalState {
     negotiation: Negotiation,
     /// The ledger's height, and since when this voter has been without a usable id at that height.
     waiting_since: Option<(Height, Instant)>,
     resume: Option<Operation>,
-    signing: Option<Signing>,
+    /// The plan that this voter has signed, and an agreed one that it may not sign yet.
+    signing: Option<Plan>,
+    candidate: Option<Plan>,
     /// The hash of the last cut that this voter refused to sign, and the reason.
     refusal: Option<(Hash, RenewalError)>,
-    /// Whether the order has shown this node to be current, and it has run without a pause since. No other device of its
-    /// key can then have replaced it, if they run one at a time.
-    is_latest_device: bool,
-    /// The hash of the cut that this voter signs or repeats only after [`Engine::confirm_device`], and of the one that it confirmed.
+    /// The hash of the cut that waits for [`Engine::confirm_device`], and of the one that the user has confirmed.
     unconfirmed_cut: Option<Hash>,
     confirmed_cut: Option<Hash>,
-    /// Whether the announcements omit the signed agreement.
-    is_agreement_withheld: bool,
+    loss_reports: LossReports,
+    /// Whether [`Engine::find_lost_sole_voter`] found one in the last step.
+    had_lost_sole_voter: bool,
     /// The notice after the last step.
     notice: Option<StoreNotice>,
     /// The last height at which the announcements left no quorum that could sign events.
@@ -90,7 +86,8 @@ fn hash_state(group: &GroupId, state: &VoterState) -> Hash {
 fn build_view(ledger: &Ledger, key: PublicKey, resume: Option<Operation>) -> LocalView<'_> {
     let (group, roster, height) = (ledger.group(), ledger.roster(), ledger.height());
     let keys = ledger.iter_renewal_voters().map(|voter| voter.key).collect();
-    LocalView { group, key, roster, keys, height, can_vote: false, resume, last_event: None }
+    let voter_ids = list_voter_ids(ledger.iter_renewal_voters(), &key);
+    LocalView { group, key, roster, keys, voter_ids, height, can_vote: false, resume, last_event: None }
 }
 
 impl Engine {
@@ -100,9 +97,36 @@ impl Engine {
         self.has_ledger() && !self.ledger.is_closed() && self.ledger.iter_renewal_voters().any(is_lost)
     }
 
-    /// Returns whether the roster and its pending additions hold no key but `key`.
-    pub(super) fn is_only_renewal_key(&self, key: &PublicKey) -> bool {
-        self.ledger.iter_renewal_voters().all(|voter| voter.key == *key)
+    /// Returns whether the roster and its pending additions hold no key but the own one.
+    pub(super) fn is_only_renewal_voter(&self) -> bool {
+        self.has_ledger() && find_sole_voter(&self.ledger).is_some_and(|voter| voter.key == self.key)
+    }
+
+    pub(super) fn handle_loss_report(&mut self, sender: Sender, signature: &Signature) {
+        let report = (sender.peer, signature);
+        self.renewal.loss_reports.handle_report(self.now, report, &self.ledger, &self.gossip, &*self.verifier);
+    }
+
+    /// Returns the key of the only voter, if that is another member and has reported a lost store.
+    pub(super) fn find_lost_sole_voter(&self) -> Option<PublicKey> {
+        let key =
+            self.renewal.loss_reports.find_lost_voter(self.now, &self.ledger, &self.gossip, self.is_gossip_silent());
+        key.filter(|key| *key != self.key && self.is_radio_on())
+    }
+
+    fn send_loss_report(&mut self) {
+        let has_lost_sole_voter = self.find_lost_sole_voter().is_some();
+        if std::mem::replace(&mut self.renewal.had_lost_sole_voter, has_lost_sole_voter) != has_lost_sole_voter {
+            self.notifications.push_back(Notification::StatusChanged);
+        }
+        if self.is_only_renewal_voter()
+            && self.has_lost_voter_id()
+            && self.check_timer(self.renewal.loss_reports.get_report_time())
+        {
+            let report = self.renewal.loss_reports.create_report(self.now, self.ledger.group(), &self.secret_key);
+            self.set_deadline(Some(self.renewal.loss_reports.get_report_time()));
+            self.send_message(Recipient::All, &report);
+        }
     }
 
     /// Returns this voter's view for an assessment, which needs neither its last event nor its salt.
@@ -156,7 +180,7 @@ impl Engine {
         }
         let signed = self.signer.get_signed_agreement();
         let agreement = agreement.filter(|each| signed == Some((each.0, &each.1)) || is_valid_agreement(each));
-        self.record_renewal_signatures(&state);
+        self.renewal.signing.iter_mut().for_each(|plan| plan.record_signatures(&state, &*self.verifier));
         if state.height == height {
             self.renewal.has_request |= matches!(state.stage, Stage::Stopped | Stage::Signed);
             self.request_tips(&tips);
@@ -170,25 +194,19 @@ impl Engine {
         self.renewal.negotiation.iter_states(self.ledger.height()).find(|state| state.key == *key)
     }
 
-    /// Returns whether `state` endorses the own cut, and has signatures if the own state has.
+    /// Returns whether `state` endorses the own cut, and has signatures if this voter has signed or waits to sign.
     fn matches_own_state(&self, state: &VoterState) -> bool {
         let get_proposal = |state: &VoterState| (state.ballot, state.endorsement.map(|(hash, _)| hash));
+        // The lost stores sign after the intact ones.
+        let is_awaited = self.renewal.candidate.is_some() && (state.resume.is_none() || state.claim != Claim::Absent);
         self.renewal.announcement.as_ref().is_some_and(|Announcement { state: own, .. }| {
-            get_proposal(state) == get_proposal(own) && state.signatures.len() >= own.signatures.len()
+            get_proposal(state) == get_proposal(own)
+                && state.signatures.len() >= own.signatures.len().max(is_awaited.into())
         })
     }
 
     fn is_voter_missing(&self, key: &PublicKey) -> bool {
         *key != self.key && !self.find_voter_state(key).is_some_and(|state| self.matches_own_state(state))
-    }
-
-    fn record_renewal_signatures(&mut self, VoterState { key, signatures, .. }: &VoterState) {
-        if let Some(signing) = self.renewal.signing.as_mut().filter(|signing| !signing.signatures.contains_key(key))
-            && signatures.len() == signing.digests.len()
-            && signing.digests.iter().zip(signatures).all(|(digest, each)| self.verifier.verify(key, digest, each))
-        {
-            signing.signatures.insert(*key, signatures.clone());
-        }
     }
 
     /// Requests those of `tips` that would change the own cut, including the other side of a fork.
@@ -204,16 +222,18 @@ impl Engine {
     pub(super) fn run_renewal(&mut self) -> StoreResult<()> {
         self.creator.is_rule_stale |= self.signer.release_pledge(|cut| cut.is_superseded(&self.ledger));
         self.renewal.signing.take_if(|_| self.signer.get_signed_agreement().is_none());
-        // A closed account counts as fresh without a proof.
-        self.renewal.is_latest_device =
-            self.recovery.is_fresh && (self.renewal.is_latest_device || !self.is_account_closed());
         let is_lost = self.check_lost_voter_id();
         let is_involved = is_lost || self.signer.get_pledge().is_some() || self.renewal.has_request;
-        let is_undecided = !is_lost && (self.has_lost_voter_id() || self.signer.is_unconfirmed());
-        if is_involved && !is_undecided && self.check_timer(self.renewal.next_step_at) {
+        let is_undecided = !is_lost && self.has_lost_voter_id();
+        // The lost stores sign after the intact ones, and do not also wait for their next step.
+        let mut candidates = self.renewal.candidate.iter().filter(|_| self.renewal.has_request);
+        let can_sign = candidates.any(|plan| self.check_permission(plan) == Permission::Granted);
+        if is_involved && !is_undecided && (can_sign || self.check_timer(self.renewal.next_step_at)) {
             self.run_negotiation(is_lost)?;
         }
-        self.complete_renewal()
+        self.complete_renewal()?;
+        self.record_held_voter();
+        Ok(())
     }
 
     fn run_negotiation(&mut self, is_lost: bool) -> StoreResult<()> {
@@ -223,10 +243,10 @@ impl Engine {
         if self.renewal.signing.is_none()
             && let Some((ballot, agreement)) = self.signer.get_signed_agreement()
         {
-            self.sign_renewal(ballot, agreement.clone())?;
+            self.sign_renewal(ballot, agreement.clone(), None)?;
         }
 
-        let resume = is_lost.then(|| self.select_renewal_resume()).transpose()?;
+        let resume = is_lost.then(|| self.select_renewal_resume());
         let last_event = self.local.last_event.map(|event| event.id).filter(|id| self.signer.owns_voter_id(id.voter));
         let view = LocalView {
             can_vote: self.creator.voter.is_some(),
@@ -241,21 +261,21 @@ impl Engine {
         tracing::debug!(
             ?need, ?state.stage, state.ballot, state.height, cut = ?state.endorsement.map(|(hash, _)| hash), ?state.tips_tag,
             heard_count = negotiation.iter_states(view.height).count(),
-            signer_count = self.renewal.signing.as_ref().map(|signing| signing.signatures.len()),
+            signer_count = self.renewal.signing.as_ref().map(|plan| plan.get_signatures().len()),
             "negotiating a renewal"
         );
         // Only a voter that has endorsed a cut depends on the answer of one that still signs events.
         let is_awaited = |other: &VoterState| other.stage == Stage::Stopped && other.resume.is_none();
         let is_due =
             state.stage != Stage::Voting || state.is_refused || negotiation.iter_states(view.height).any(is_awaited);
-        let cut = agreement.as_ref().map(|(_, agreement)| &agreement.cut);
-        self.renewal.unconfirmed_cut = cut
-            .filter(|cut| negotiation.requires_latest_device(&view, &self.signer, cut))
-            .and_then(|cut| self.hash_unconfirmed_cut(cut));
-        if let Some((ballot, agreement)) = agreement.filter(|_| self.renewal.unconfirmed_cut.is_none()) {
-            self.sign_renewal(ballot, agreement)?;
+        let candidate = self.renewal.candidate.take();
+        if let Some((ballot, agreement)) = agreement {
+            self.sign_renewal(ballot, agreement, candidate)?;
         }
-        self.update_withheld_agreement();
+        // An intact voter that has signed is asked too if another one loses its store before signing.
+        let plan = self.renewal.candidate.as_ref().or(self.renewal.signing.as_ref());
+        self.renewal.unconfirmed_cut =
+            plan.filter(|plan| self.check_permission(plan) == Permission::NeedsConfirmation).map(|plan| plan.cut_hash);
         self.creator.is_rule_stale = true;
         if self.signer.has_changes() {
             self.report.request_sync(self.now);
@@ -271,35 +291,14 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the hash of `cut`, unless this device counts as its key's latest for it.
-    fn hash_unconfirmed_cut(&self, cut: &Cut) -> Option<Hash> {
-        // A join or a renewal that stopped before the others cited this voter's first event continues without its user.
-        let is_cited = |voter| self.get_ordered_sequence(voter) > 0 || self.consensus.is_chain_cited(voter);
-        (self.creator.voter.is_some_and(is_cited) && !self.renewal.is_latest_device)
-            .then(|| cut.compute_hash(self.ledger.group()))
-            .filter(|&hash| Some(hash) != self.renewal.confirmed_cut)
+    fn check_permission(&self, plan: &Plan) -> Permission {
+        let (view, is_confirmed) = (self.build_own_view(), self.renewal.confirmed_cut == Some(plan.cut_hash));
+        self.renewal.negotiation.check_permission(&view, &self.signer, &plan.cut, &plan.renewal.rosters, is_confirmed)
     }
 
-    /// Applies [`Negotiation::can_repeat_agreement`] to a device that may have been replaced since it signed.
-    fn update_withheld_agreement(&mut self) {
-        let cut_hash = self.signer.get_signed_agreement().and_then(|(_, each)| self.hash_unconfirmed_cut(&each.cut));
-        let can_repeat = self.renewal.negotiation.can_repeat_agreement(&self.build_own_view(), &self.signer);
-        self.renewal.is_agreement_withheld = cut_hash.is_some() && can_repeat != Some(true);
-        if can_repeat == Some(false) {
-            self.renewal.unconfirmed_cut = self.renewal.unconfirmed_cut.or(cut_hash);
-        }
-    }
-
-    /// Makes a signer forget the announcements from before a pause, since their keys may have changed devices.
-    pub(super) fn expire_announcements(&mut self) {
-        if self.signer.get_signed_agreement().is_some() {
-            self.renewal.negotiation = Negotiation::default();
-            self.renewal.announcement.iter_mut().for_each(|own| own.agreement = None);
-        }
-    }
-
-    /// Records the user's statement that this member has run the group on no other device since it last ran on this one. It
-    /// applies only to the renewal for which the notice `device_unconfirmed` is shown.
+    /// Records the user's statement that no other device of this member has run the group since this one got its vote, and
+    /// that the lost voters' former devices will not run it again. It applies only to the renewal for which the notice
+    /// `device_unconfirmed` is shown.
     pub fn confirm_device(&mut self, now: Instant) -> crate::Result<()> {
         self.begin_call(now);
         self.renewal.confirmed_cut = self.renewal.unconfirmed_cut.take().or(self.renewal.confirmed_cut);
@@ -312,7 +311,7 @@ impl Engine {
     }
 
     /// A roster that cannot be renewed announces only so that its members can say why it has stopped.
-    pub(super) fn get_announcement_interval(&self) -> Duration {
+    fn get_announcement_interval(&self) -> Duration {
         let roster = self.ledger.roster();
         let minimum = if get_max_lost_count(roster) == 0 { BLOCK_TIMEOUT } else { MIN_ANNOUNCEMENT_INTERVAL };
         minimum.max(ANNOUNCEMENT_INTERVAL_PER_VOTER * roster.voters.len() as u32)
@@ -322,7 +321,7 @@ impl Engine {
     fn check_lost_voter_id(&mut self) -> bool {
         let (height, is_lost) = (self.ledger.height(), self.has_lost_voter_id());
         self.renewal.waiting_since.take_if(|(waiting_height, _)| !is_lost || *waiting_height != height);
-        if !is_lost || self.is_only_renewal_key(&self.key) {
+        if !is_lost || self.is_only_renewal_voter() {
             return false;
         }
         let (_, since) = *self.renewal.waiting_since.get_or_insert((height, self.now));
@@ -335,48 +334,54 @@ impl Engine {
     }
 
     /// Returns this store's `Resume` for the cut. One that the signer has dropped may precede another store's in the log.
-    fn select_renewal_resume(&mut self) -> StoreResult<Operation> {
-        let is_known_device = self.is_known_device()?;
-        self.renewal.resume.take_if(|resume| is_from_known_device(resume) != is_known_device);
+    fn select_renewal_resume(&mut self) -> Operation {
         let signed = self.signer.get_pledge().and_then(|pledge| pledge.get_cut().resumes.get(&self.key));
         let mut candidates = signed.into_iter().chain(&self.renewal.resume);
         let unordered = candidates.find(|resume| self.signer.has_salted_entry(&hash_entry(resume))).cloned();
-        let resume = unordered
-            .unwrap_or_else(|| self.ledger.prepare_resume(build_resume_salt(self.rng.random(), is_known_device)));
+        let resume = unordered.unwrap_or_else(|| self.ledger.prepare_resume(self.rng.random()));
         self.register_salted_entry(&resume);
-        Ok(self.renewal.resume.insert(resume).clone())
+        self.renewal.resume.insert(resume).clone()
     }
 
-    /// Signs the checkpoints that follow `agreement`, if this node holds its events and they keep every final entry.
-    fn sign_renewal(&mut self, ballot: Ballot, agreement: Agreement) -> StoreResult<()> {
-        let (cut, cut_hash) = (agreement.cut.clone(), agreement.cut.compute_hash(self.ledger.group()));
-        if self.renewal.signing.as_ref().is_some_and(|signing| signing.cut == cut)
+    /// Signs the checkpoints that follow `agreement`, if this node holds its events, they keep every final entry, and the
+    /// cut has the support for it. `candidate` is the plan from the previous step.
+    fn sign_renewal(&mut self, ballot: Ballot, agreement: Agreement, candidate: Option<Plan>) -> StoreResult<()> {
+        let (cut, cut_hash) = (&agreement.cut, agreement.cut.compute_hash(self.ledger.group()));
+        if self.renewal.signing.as_ref().is_some_and(|plan| plan.cut_hash == cut_hash)
             || self.renewal.refusal.is_some_and(|(refused_hash, _)| refused_hash == cut_hash)
         {
             return Ok(());
         }
-        let ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
-        let journal: Vec<_> = self.store.read_journal()?.collect::<StoreResult<_>>()?;
-        let result = Renewal::plan(ledger, journal, &cut).and_then(|renewal| {
-            let mut counter_head = self.watermark.log_head.iter();
-            let is_safe = renewal.extends_ledger(&self.ledger)
-                && counter_head.all(|(length, root)| renewal.has_log_prefix(*length, root));
-            if is_safe { Ok(renewal) } else { Err(RenewalError::Outdated) }
-        });
-        match result {
-            Ok(renewal) if renewal.keys.iter().all(|key| agreement.endorsements.contains_key(key)) => {
-                let checkpoints = renewal.list_checkpoints().into_iter();
-                let digests = Vec::from_iter(checkpoints.map(|each| each.compute_hash(self.ledger.group())));
-                let signatures = [(self.key, digests.iter().map(|each| self.secret_key.sign(each)).collect())].into();
-                self.signer.sign_agreement(ballot, agreement, &self.key);
+        let result = match candidate.filter(|plan| plan.cut_hash == cut_hash) {
+            Some(plan) => Ok(plan),
+            None => {
+                let ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
+                let journal: Vec<_> = self.store.read_journal()?.collect::<StoreResult<_>>()?;
+                Renewal::plan(ledger, journal, cut).map(|renewal| Plan::new(self.ledger.group(), cut.clone(), renewal))
+            }
+        };
+        let is_safe = |Plan { renewal, .. }: &Plan| {
+            renewal.extends_ledger(&self.ledger)
+                && self.signer.get_log_head().is_none_or(|(length, root)| renewal.has_log_prefix(length, &root))
+        };
+        match result.and_then(|plan| if is_safe(&plan) { Ok(plan) } else { Err(RenewalError::Outdated) }) {
+            Ok(plan) if !plan.renewal.keys.iter().all(|key| agreement.endorsements.contains_key(key)) => {}
+            Ok(plan) if !self.signer.has_signed_cut(cut) && self.check_permission(&plan) != Permission::Granted => {
+                self.renewal.candidate = Some(plan)
+            }
+            Ok(mut plan) => {
+                let voter_ids =
+                    list_voter_ids(plan.renewal.rosters.iter().flat_map(|roster| &roster.voters), &self.key);
+                self.signer.sign_agreement(self.ledger.group(), ballot, agreement, &self.key, &voter_ids);
                 if self.creator.voter.is_some_and(|voter| !self.signer.owns_voter_id(voter)) {
                     self.apply_roster();
                 }
-                self.renewal.signing = Some(Signing { cut, renewal, digests, signatures });
-                let states = Vec::from_iter(self.renewal.negotiation.iter_states(self.ledger.height()).cloned());
-                states.iter().for_each(|state| self.record_renewal_signatures(state));
+                plan.sign_checkpoints(&self.secret_key);
+                for state in self.renewal.negotiation.iter_states(self.ledger.height()) {
+                    plan.record_signatures(state, &*self.verifier);
+                }
+                self.renewal.signing = Some(plan);
             }
-            Ok(_) => {}
             Err(RenewalError::OtherEvents) => self.request_tips(&cut.tips),
             Err(error) => {
                 tracing::warn!(%error, "refusing to renew the voter ids");
@@ -389,8 +394,7 @@ impl Engine {
     /// Appends the records of the renewal that this voter has signed, if a sync has brought its result, `restored`. Only
     /// the signers hold those records, and the one that completed the renewal may lose its store again.
     pub(super) fn keep_renewal_records(&mut self, restored: &Ledger) -> StoreResult<()> {
-        let is_result =
-            |signing: &mut Signing| signing.renewal.list_checkpoints().pop() == restored.get_pending_checkpoint();
+        let is_result = |plan: &mut Plan| plan.renewal.list_checkpoints().pop() == restored.get_pending_checkpoint();
         let Some(signing) = self.renewal.signing.take_if(is_result) else { return Ok(()) };
         for (ledger, outcome) in signing.renewal.into_blocks(&self.ledger, &BTreeMap::new()) {
             self.ledger = ledger;
@@ -417,13 +421,18 @@ impl Engine {
         let cut_hash = state.endorsement.map(|(hash, _)| hash);
         state.is_refused |= self.renewal.refusal.is_some_and(|(refused_hash, _)| Some(refused_hash) == cut_hash);
         let mut agreement = None;
-        if let Some(signing) = &self.renewal.signing {
-            state.signatures = signing.signatures[&self.key].clone();
+        if let Some(plan) = &self.renewal.signing {
+            state.signatures = plan.get_signatures()[&self.key].clone();
+            state.claim = self.signer.get_claim(&self.build_own_view().voter_ids);
             if !self.has_lost_voter_id() {
                 state.stage = Stage::Signed;
-                let signed = self.signer.get_signed_agreement().filter(|_| !self.renewal.is_agreement_withheld);
-                agreement = signed.map(|(ballot, agreement)| (ballot, agreement.clone()));
+                agreement = self.signer.get_signed_agreement().map(|(ballot, agreement)| (ballot, agreement.clone()));
             }
+        }
+        if self.renewal.confirmed_cut.is_some_and(|hash| state.claim == Claim::Vouched(hash)) {
+            state.confirmation = UserConfirmation::Given;
+        } else if self.renewal.unconfirmed_cut.is_some() {
+            state.confirmation = UserConfirmation::Awaited;
         }
         let signature = self.secret_key.sign(&hash_state(self.ledger.group(), &state));
         let renewal = &mut self.renewal;
@@ -438,13 +447,9 @@ impl Engine {
 
     /// Applies the renewal once every voter has signed it.
     fn complete_renewal(&mut self) -> StoreResult<()> {
-        let is_signed = |signing: &Signing| signing.renewal.keys.iter().all(|key| signing.signatures.contains_key(key));
-        // A voter that the cut counts as intact may have lost its store before it signed.
-        let is_complete = self.renewal.signing.as_ref().is_some_and(is_signed)
-            && self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer) != Need::Unsafe;
-        let Some(Signing { renewal, signatures, .. }) = self.renewal.signing.take_if(|_| is_complete) else {
-            return Ok(());
-        };
+        let Some(plan) = self.renewal.signing.take_if(|plan| plan.has_all_signatures()) else { return Ok(()) };
+        let (renewal, signatures) = plan.into_parts();
+        (self.renewal.candidate, self.renewal.unconfirmed_cut) = (None, None);
         tracing::info!(height = self.ledger.height(), "all voters have signed the renewal of their ids");
         self.increment_counter("renewals");
         for (ledger, outcome) in renewal.into_blocks(&self.ledger, &signatures) {
@@ -466,6 +471,7 @@ impl Engine {
     }
 
     pub(super) fn send_announcement(&mut self) {
+        self.send_loss_report();
         let is_due = self.renewal.is_announcement_due || !self.renewal.recipients.is_empty();
         let announcement = self.renewal.announcement.as_ref().filter(|_| is_due && !self.signer.has_changes());
         let Some(announcement) = announcement.cloned() else { return };
@@ -509,7 +515,7 @@ impl Engine {
         if !should_send(&|state| state.tips_tag == own.tips_tag) {
             announcement.tips.clear();
         }
-        let signers = self.renewal.signing.as_ref().map(|signing| &signing.signatures);
+        let signers = self.renewal.signing.as_ref().map(Plan::get_signatures);
         if !should_send(&|state| signers.is_some_and(|signers| signers.contains_key(&state.key))) {
             announcement.agreement = None;
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use huddle_ledger::Ledger;
 use huddle_store::{CounterOrder, Direction, MAX_COUNTER_BYTES, Result as StoreResult, Store, Table};
 use huddle_types::{
     Event, EventBody, EventId, Hash, Instant, Nonce, Operation, Position, RecordBody, Signature, VoterId, codec,
@@ -13,8 +14,9 @@ use super::Engine;
 use super::attestation::{RequestOrigin, UNKNOWN_END_NONCE};
 use crate::Result;
 use crate::outbox::Outbox;
-use crate::signer::{CounterMark, Generation, Opening, Signer, SignerExtension, hash_entry};
-use crate::tables::{RETIRED_VOTER, SIGNER, SIGNER_EXTENSION};
+use crate::signer::negotiation::list_voter_ids;
+use crate::signer::{CounterMark, Generation, Opening, Signer, Watermark, hash_entry};
+use crate::tables::SIGNER;
 
 /// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
 /// group that is all that the store's commit adds, and no other voter in reach may hold them.
@@ -28,75 +30,43 @@ const UNMATCHED_SIGNER: Table<(), UnmatchedSigner> = Table::new("engine.unmatche
 #[derive(Serialize, Deserialize)]
 struct UnmatchedSigner {
     signer: Signer,
-    extension: SignerExtension,
     /// The outbox had assigned the nonces below this one.
     end_nonce: Nonce,
 }
 
+/// The content of the counter's file.
 #[derive(Serialize, Deserialize)]
 struct CounterValue {
     mark: CounterMark,
     /// With [`CounterMark::redo_from`], the own event and then other events, newest first.
     events: Vec<(EventBody, Signature)>,
-}
-
-/// How far this device has got in the group, with any of its stores.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Watermark {
-    /// The length and root of a log that the device has held.
-    pub log_head: Option<(u64, Hash)>,
-    /// The device has signed events only under lower ids.
-    end_voter: VoterId,
-    /// Whether it has signed a renewal as an intact voter since its last event. This follows the [`CounterExtension`],
-    /// except in the counters of release 0.3.0.
-    #[serde(skip)]
-    has_vouched: bool,
-    /// The last voter id that the device has owned, while it has signed no event. This follows `has_vouched` if it is set.
-    #[serde(skip)]
-    unused_voter: Option<VoterId>,
-    /// Whether [`Engine::verify_store`] has compared the store with the counter.
-    #[serde(skip)]
-    is_loaded: bool,
-}
-
-/// What follows the [`CounterValue`], except in a counter of format version 3.
-#[derive(Default, Serialize, Deserialize)]
-struct CounterExtension {
     watermark: Watermark,
     /// The generation of a rolled-back store that was opened after the mark was written.
     unverified: Option<Generation>,
-    /// Whether the mark is that of a [provisional](Signer::is_provisional) store. Any other such store may replace it.
-    is_provisional: bool,
 }
 
-fn decode_counter(mut bytes: &[u8]) -> Option<(CounterValue, CounterExtension)> {
-    let value = codec::decode_prefix(&mut bytes).ok()?;
-    let mut extension: CounterExtension = codec::decode_prefix(&mut bytes).unwrap_or_default();
-    extension.watermark.has_vouched = codec::decode_prefix(&mut bytes).unwrap_or_default();
-    extension.watermark.unused_voter = codec::decode(bytes).ok();
-    Some((value, extension))
+/// Returns the counter's value when `store` was opened.
+fn read_counter(store: &Store) -> Option<CounterValue> {
+    codec::decode(store.get_initial_counter()?).ok()
 }
 
-fn encode_counter(value: &CounterValue, extension: &CounterExtension) -> Vec<u8> {
-    let mut bytes = codec::encode(&(value, extension, extension.watermark.has_vouched));
-    bytes.extend(extension.watermark.unused_voter.iter().flat_map(codec::encode));
-    bytes
+fn compute_log_head(ledger: &Ledger) -> (u64, Hash) {
+    (ledger.log().length(), ledger.log().compute_root())
 }
 
 /// Restores the [`UnmatchedSigner`] if the counter shows that the device has released no event since. This must precede the
 /// replay of the journal, which identifies own events by the signer's ids.
 pub(super) fn restore_unmatched_signer(store: &mut Store) -> StoreResult<()> {
-    let mark = store.get_initial_counter().and_then(decode_counter).map(|(value, _)| value.mark);
+    let mark = read_counter(store).map(|value| value.mark);
     if let Some(saved) = store.get_row(&UNMATCHED_SIGNER, &())?
         && store.get_row(&SIGNER, &())?.is_some_and(|signer| !signer.is_verified())
-        && saved.signer.clone().compare_counter(mark, None) != Opening::RolledBack
+        && saved.signer.clone().compare_counter(mark, None, Watermark::default()) != Opening::RolledBack
     {
         // A copy of this store may also hold its `Resume`, and would claim the same voter id.
         let mut outbox = Outbox::load(store)?;
         outbox.revoke_nonces_from(saved.end_nonce);
         outbox.save_changes(store);
         store.put_row(&SIGNER, &(), &saved.signer);
-        store.put_row(&SIGNER_EXTENSION, &(), &saved.extension);
         store.delete_row(&UNMATCHED_SIGNER, &());
         store.commit()?;
     }
@@ -106,31 +76,29 @@ pub(super) fn restore_unmatched_signer(store: &mut Store) -> StoreResult<()> {
 impl Engine {
     /// Compares the store, whose journal has been replayed, with its counter, and makes the result durable.
     pub(super) fn verify_store(&mut self, is_new: bool) -> StoreResult<()> {
-        let (counter, extension) = self.store.get_initial_counter().and_then(decode_counter).unzip();
-        let CounterExtension { watermark, unverified, is_provisional } = extension.unwrap_or_default();
-        self.watermark = watermark;
-        if self.store.get_row(&SIGNER, &())?.is_some() {
-            self.signer.extension = self.store.get_row(&SIGNER_EXTENSION, &())?.unwrap_or_default();
-        } else {
-            let create_signer = if is_new { Signer::new } else { Signer::new_unconfirmed };
+        let counter = read_counter(&self.store);
+        let mut mark = counter.as_ref().map(|value| value.mark);
+        if self.store.get_row(&SIGNER, &())?.is_none() {
             let generation = Hash::compute("huddle/generation", &self.rng.get_seed()).truncate();
-            self.signer = create_signer(Generation::from_le_bytes(generation), self.local.min_voter_id);
+            // A store whose first start did not finish may have been copied since.
+            let first_voter = self.local.min_voter_id.filter(|_| is_new);
+            self.signer = Signer::new(Generation::from_le_bytes(generation), first_voter);
+            mark = mark.or_else(|| Some(self.signer.create_counter()));
         }
-        let mark = self.signer.select_mark(counter.as_ref().map(|value| (value.mark, is_provisional)), is_new);
+        let (unverified, watermark) =
+            counter.as_ref().map(|value| (value.unverified, value.watermark)).unwrap_or_default();
         let signer = self.signer.clone();
-        match self.signer.compare_counter(mark, unverified) {
+        match self.signer.compare_counter(mark, unverified, watermark) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
             Opening::RolledBack => {
                 tracing::warn!("the store does not match its rollback counter; it needs a new voter id");
                 self.increment_counter("abandoned_voter_ids");
-                self.signer.exclude_voter_ids(self.watermark.end_voter);
                 self.outbox.handle_rollback();
                 let final_nonce = self.get_final_nonce();
                 let end_nonce = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
                 if signer.is_verified() && self.is_only_renewal_voter() {
-                    let extension = signer.extension;
-                    self.store.put_row(&UNMATCHED_SIGNER, &(), &UnmatchedSigner { signer, extension, end_nonce });
+                    self.store.put_row(&UNMATCHED_SIGNER, &(), &UnmatchedSigner { signer, end_nonce });
                 }
                 // Without a mark, nothing shows that a later store has existed.
                 let is_undated = end_nonce == 0 && !self.has_ledger() && mark.is_none();
@@ -139,12 +107,7 @@ impl Engine {
                 self.apply_roster();
             }
         }
-        self.watermark.is_loaded = true;
         if self.signer.has_changes() { self.sync_store() } else { Ok(()) }
-    }
-
-    fn is_only_renewal_voter(&self) -> bool {
-        self.has_ledger() && self.ledger.iter_renewal_voters().all(|voter| voter.key == self.key)
     }
 
     fn redo_events(&mut self, events: Vec<(EventBody, Signature)>) -> StoreResult<()> {
@@ -165,59 +128,37 @@ impl Engine {
     pub(super) fn record_own_event(&mut self, event: &Arc<Event>) {
         self.local.last_event = Some(event.to_ref());
         let is_oversized = codec::get_encoded_size(event.body()) > MAX_COUNTER_BYTES - REDO_BYTES;
-        self.signer.record_event(event.id().sequence == 1 || is_oversized);
+        let log_head = compute_log_head(&self.ledger);
+        self.signer.record_event(event.id().voter, event.id().sequence > 1 && !is_oversized, log_head);
         self.commits.unsynced_event = Some(event.clone());
     }
 
-    /// Adds the own voter id to the watermark of a device that has signed no event. Returns whether the watermark changed.
-    fn record_unused_voter(&mut self) -> bool {
-        let Watermark { end_voter, unused_voter, is_loaded, .. } = self.watermark;
-        let is_intact = is_loaded && !self.signer.is_counter_foreign();
-        let voter = self.get_signing_voter().filter(|&voter| is_intact && self.signer.owns_voter_id(voter));
-        let is_new = end_voter == VoterId::default() && voter > unused_voter;
-        if is_new {
-            (self.watermark.unused_voter, self.watermark.log_head) = (voter, Some(self.compute_log_head()));
+    /// Records in the counter the id under which this store can sign, even if it has no event to sign.
+    pub(super) fn record_held_voter(&mut self) {
+        // A renewal that closes the group replaces no id, and the device must not vouch under it again.
+        if let Some(voter) = self.get_signing_voter().filter(|_| !self.ledger.is_closed())
+            && self.signer.record_held_voter(voter, || compute_log_head(&self.ledger))
+        {
+            self.report.request_sync(self.now);
         }
-        is_new
-    }
-
-    fn compute_log_head(&self) -> (u64, Hash) {
-        (self.ledger.log().length(), self.ledger.log().compute_root())
     }
 
     /// Adds the signer's changes to the commit that is starting.
     pub(super) fn save_signer(&mut self) {
         let own_event = self.commits.unsynced_event.take();
-        let unchanged_mark = self.record_unused_voter().then(|| self.signer.get_mark());
-        let Some(mark) = self.signer.start_commit(self.rng.random()).or(unchanged_mark) else { return };
+        let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
         self.store.put_row(&SIGNER, &(), &self.signer);
-        if mark.redo_from.is_none() {
-            self.store.put_row(&SIGNER_EXTENSION, &(), &self.signer.extension);
-        }
+        let watermark = self.signer.get_watermark();
         if self.signer.is_counter_foreign()
-            && let Some((value, previous)) = self.store.get_initial_counter().and_then(decode_counter)
+            && let Some(previous) = read_counter(&self.store)
         {
-            let extension =
-                CounterExtension { watermark: self.watermark, unverified: Some(mark.generation), ..previous };
-            return self.store.set_counter(encode_counter(&value, &extension), CounterOrder::AfterStore);
+            let value = CounterValue { watermark, unverified: Some(mark.generation), ..previous };
+            return self.store.set_counter(codec::encode(&value), CounterOrder::AfterStore);
         }
-        if let Some(event) = &own_event {
-            let log_head = Some(self.compute_log_head());
-            let end_voter = VoterId(event.id().voter.0.saturating_add(1));
-            self.watermark =
-                Watermark { log_head, end_voter, has_vouched: false, unused_voter: None, ..self.watermark };
-        }
-        self.watermark.has_vouched |=
-            self.signer.get_signed_agreement().is_some_and(|(_, signed)| !signed.cut.resumes.contains_key(&self.key));
-        let extension = CounterExtension {
-            watermark: self.watermark,
-            unverified: None,
-            is_provisional: self.signer.is_provisional(),
-        };
-        let mut value = CounterValue { mark, events: Vec::new() };
+        let mut value = CounterValue { mark, events: Vec::new(), watermark, unverified: None };
         if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
             let others = self.consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
-            let mut byte_count = encode_counter(&value, &extension).len();
+            let mut byte_count = codec::get_encoded_size(&value);
             for event in [&own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
                 let parts = (event.body().clone(), event.signed_header().signature);
                 byte_count += codec::get_encoded_size(&parts);
@@ -228,7 +169,7 @@ impl Engine {
             }
         }
         let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
-        self.store.set_counter(encode_counter(&value, &extension), order);
+        self.store.set_counter(codec::encode(&value), order);
     }
 
     /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
@@ -251,7 +192,7 @@ impl Engine {
             // Only a `Resume` makes the store that holds or awaits the account's id give up the later ones.
             self.signer.remove_salted_entry(&entry);
         } else if self.signer.has_salted_entry(&entry) {
-            let is_grant = !self.signer.is_verified() || self.signer.is_unconfirmed();
+            let is_grant = !self.signer.is_verified();
             let next_voter =
                 if is_missed && is_grant { self.find_next_voter_id(position)? } else { self.ledger.next_voter_id() };
             self.signer.record_ordered_entry(&entry, next_voter);
@@ -280,7 +221,7 @@ impl Engine {
 
     /// Returns whether this voter postpones its `Resume`, which would take the counter from any other copy of its store.
     pub(super) fn should_defer_resume(&self) -> bool {
-        self.is_idle_sole_voter() || self.signer.is_unconfirmed() && self.creator.voter.is_some()
+        self.is_idle_sole_voter()
     }
 
     pub(super) fn end_initial_idle(&mut self) {
@@ -319,14 +260,6 @@ impl Engine {
         !self.list_missing_voters(self.now).is_empty()
     }
 
-    /// Returns the `is_known_device` of [`build_resume_salt`](crate::signer::negotiation::build_resume_salt).
-    pub(super) fn is_known_device(&self) -> StoreResult<bool> {
-        let Some(voter) = self.ledger.roster().find_voter_by_key(&self.key) else { return Ok(false) };
-        let has_voted = self.watermark.end_voter.0.checked_sub(1).is_some_and(|last_id| last_id <= voter.id.0);
-        let is_holder = has_voted || self.watermark.unused_voter == Some(voter.id);
-        Ok(is_holder && !self.watermark.has_vouched || self.store.get_row(&RETIRED_VOTER, &())? == Some(voter.id))
-    }
-
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
     /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
     pub fn retire_store(&mut self, now: Instant) -> Result<()> {
@@ -334,13 +267,7 @@ impl Engine {
         if self.is_only_renewal_voter() || self.ledger.is_closed() {
             return Ok(());
         }
-        if let Some(voter) = self.creator.voter
-            && self.signer.get_signed_agreement().is_none()
-            && !self.signer.is_unconfirmed()
-        {
-            self.store.put_row(&RETIRED_VOTER, &(), &voter);
-        }
-        self.signer.retire_store();
+        self.signer.retire_store(&list_voter_ids(self.ledger.iter_renewal_voters(), &self.key));
         self.apply_roster();
         self.halt("device_retired", "this device was retired; continue on the new one".to_owned());
         self.update_phase();
@@ -387,7 +314,7 @@ impl Engine {
         if self.creator.voter == Some(id.voter) && id > self.get_last_event_id(id.voter) {
             tracing::warn!(?id, "the store lacks an event that this key signed; it needs a new voter id");
             self.increment_counter("abandoned_voter_ids");
-            self.signer.abandon_voter_ids();
+            self.signer.abandon_counter();
             self.report.request_sync(self.now);
             self.apply_roster();
             self.start_recovery();

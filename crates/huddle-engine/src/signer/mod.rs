@@ -5,6 +5,9 @@
 //! Each commit that holds an own event or a change of this state gives the store a new random *generation*, and writes
 //! it to a counter outside the store. Nothing is sent until both are durable. So a store with the counter's generation
 //! holds everything that the device has released, and any other store signs only under ids that the group assigns later.
+//!
+//! The counter also records which id the device holds, and the one cut of a renewal that it has vouched for under that id.
+//! Both outlast the store. So each id has one [`Claim`] to vouch, whichever copies of the store exist.
 
 #[cfg(test)]
 mod model_check;
@@ -13,18 +16,13 @@ pub(crate) mod negotiation;
 mod negotiation_check;
 
 use huddle_ledger::Cut;
-use huddle_types::{EventRef, Hash, Operation, PublicKey, VoterId};
+use huddle_types::{GroupId, Hash, Operation, PublicKey, VoterId};
 use serde::{Deserialize, Serialize};
 
 use self::negotiation::{Agreement, Ballot, compute_rank};
 
 /// Identifies the store's content between two changes that a rollback must not hide.
 pub(crate) type Generation = u64;
-
-/// Returns the generation with which every new store of format version 3 started.
-fn compute_shared_generation() -> Generation {
-    Generation::from_le_bytes(Hash::compute("huddle/first-generation", &None::<EventRef>).truncate())
-}
 
 /// The value of the counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +31,32 @@ pub(crate) struct CounterMark {
     /// The generation that lacks only one own event, which the counter's file then holds too. Such a mark can be written
     /// while the store commits, because it repairs a store whose commit did not finish.
     pub redo_from: Option<Generation>,
+}
+
+/// How far a device has got in the group, with any of its stores. The counter holds it beside the [`CounterMark`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Watermark {
+    /// The length and root of a log that the device has held.
+    log_head: Option<(u64, Hash)>,
+    /// The device has signed events only under lower ids.
+    end_voter: VoterId,
+    /// The last id under which the device could sign events, unless it was retired or cloned since.
+    held_voter: Option<VoterId>,
+    /// The hash of the cut that the device has vouched for since it could last sign events.
+    vouched_cut: Option<Hash>,
+}
+
+/// A device's right to vouch for a cut under its key's voter ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// It holds the ids, and has vouched for no cut.
+    Unused,
+    /// It has vouched for the cut with this hash, and vouches for no other.
+    Vouched(Hash),
+    /// Its store was retired while it had an unused claim, so no device vouches under the ids.
+    Retired,
+    /// Another device may hold the ids.
+    Absent,
 }
 
 /// What the comparison of a store with its counter found.
@@ -51,6 +75,8 @@ pub(crate) enum Opening {
 enum Change {
     #[default]
     None,
+    /// Only the [`Watermark`], on which no output depends.
+    Watermark,
     /// The next event under the id of the previous one.
     Event,
     /// The counter lags, and no further generation may start before it has caught up.
@@ -80,18 +106,6 @@ pub(crate) fn hash_entry(operation: &Operation) -> Hash {
     Hash::compute("huddle/salted-entry", operation)
 }
 
-/// The part of a [`Signer`] that stores of format version 3 lack, and that therefore has its own row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct SignerExtension {
-    ballot: Ballot,
-    /// The ballot in which the pledge's cut was last endorsed, or in which its agreement was reached.
-    pledge_ballot: Ballot,
-    /// Whether another store of this key has asked for an id since this one was last verified.
-    is_replaced: bool,
-    /// Whether no counter could tell the store from its backup when it was upgraded, and nobody has vouched for it since.
-    is_unconfirmed: bool,
-}
-
 /// The state machine, which is also its row in the store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Signer {
@@ -104,14 +118,20 @@ pub(crate) struct Signer {
     /// The hashes of this store's salted entries that are not ordered yet. A forgotten one would count as another store's.
     salted_entries: Vec<Hash>,
     pledge: Option<Pledge>,
+    ballot: Ballot,
+    /// The ballot in which the pledge's cut was last endorsed, or in which its agreement was reached.
+    pledge_ballot: Ballot,
+    /// The ids that this store owned, with an unused claim, when its device was retired.
+    retired_voters: Vec<VoterId>,
     /// Whether this store has ever been found to lack something that the key had signed.
     pub is_restored: bool,
+    /// Whether another store of this key has asked for an id since this one was last verified.
+    is_replaced: bool,
+    is_counter_foreign: bool,
     #[serde(skip)]
-    pub extension: SignerExtension,
+    watermark: Watermark,
     #[serde(skip)]
     change: Change,
-    #[serde(skip)]
-    is_counter_foreign: bool,
 }
 
 impl Signer {
@@ -125,65 +145,41 @@ impl Signer {
             end_voter: first_voter.is_none().then(VoterId::default),
             salted_entries: Vec::new(),
             pledge: None,
+            ballot: 0,
+            pledge_ballot: 0,
+            retired_voters: Vec::new(),
             is_restored: false,
-            extension: SignerExtension::default(),
-            change: Change::None,
+            is_replaced: false,
             is_counter_foreign: false,
+            watermark: Watermark::default(),
+            change: Change::None,
         }
     }
 
-    /// Like [`Self::new`], for a store of format version 2, which may be a backup.
-    pub fn new_unconfirmed(generation: Generation, first_voter: Option<VoterId>) -> Self {
-        let extension = SignerExtension { is_unconfirmed: true, ..SignerExtension::default() };
-        Self { extension, ..Self::new(generation, first_voter) }
-    }
-
-    /// While this is true, the store must sign no event and take no part in a renewal.
-    pub fn is_unconfirmed(&self) -> bool {
-        self.extension.is_unconfirmed
-    }
-
-    /// Returns whether this store is unconfirmed, and has recorded nothing that a rollback must not hide.
-    pub fn is_provisional(&self) -> bool {
-        self.is_unconfirmed() && self.generation == self.previous_generation
-    }
-
-    /// Records that the other voters or the user have vouched for an unconfirmed store.
-    pub fn confirm_store(&mut self) {
-        (self.extension.is_unconfirmed, self.change) = (false, Change::State);
-    }
-
-    /// Returns the mark for [`Self::compare_counter`]. `counter` is the stored mark, and whether a provisional store wrote it.
-    pub fn select_mark(&mut self, counter: Option<(CounterMark, bool)>, is_new: bool) -> Option<CounterMark> {
-        match counter {
-            None if is_new => Some(self.create_counter()),
-            None | Some((_, true)) if self.is_provisional() => Some(self.create_counter()),
-            Some((mark, _)) if mark.generation == compute_shared_generation() => {
-                // Any other store of format version 3 may have written this mark.
-                let is_match = mark == self.get_mark();
-                self.extension.is_unconfirmed |= is_match && self.is_verified();
-                is_match.then(|| self.create_counter())
-            }
-            _ => counter.map(|(mark, _)| mark),
-        }
-    }
-
-    /// Makes the next commit write the first counter of a new or provisional store.
-    fn create_counter(&mut self) -> CounterMark {
+    /// Makes the next commit write the first counter of a new store, and returns its mark.
+    pub fn create_counter(&mut self) -> CounterMark {
         self.change = Change::Counter;
         self.get_mark()
     }
 
     /// Returns the mark that describes the store as it is.
-    pub fn get_mark(&self) -> CounterMark {
+    fn get_mark(&self) -> CounterMark {
         CounterMark { generation: self.generation, redo_from: None }
     }
 
     /// Compares the store, which was just opened, with its counter. The caller then commits before it signs or sends.
     /// `unverified` is the generation that the counter holds beside `mark`: see [`Self::is_counter_foreign`].
-    pub fn compare_counter(&mut self, mark: Option<CounterMark>, unverified: Option<Generation>) -> Opening {
+    pub fn compare_counter(
+        &mut self,
+        mark: Option<CounterMark>,
+        unverified: Option<Generation>,
+        watermark: Watermark,
+    ) -> Opening {
+        // The commit of a retirement may have reached only the store.
+        let held_voter = watermark.held_voter.filter(|voter| !self.retired_voters.contains(voter));
+        self.watermark = Watermark { held_voter, ..watermark };
         let own = unverified.filter(|generation| [self.generation, self.previous_generation].contains(generation));
-        self.is_counter_foreign = own.is_some();
+        self.is_counter_foreign &= own.is_some();
         match own.map(|generation| CounterMark { generation, redo_from: None }).or(mark) {
             Some(mark) if mark.generation == self.generation => Opening::Intact,
             // The last commit reached only the store, so nothing of it was released.
@@ -197,6 +193,7 @@ impl Signer {
             }
             _ => {
                 self.abandon_voter_ids();
+                self.exclude_voter_ids(watermark.end_voter);
                 self.is_counter_foreign = mark.is_some();
                 Opening::RolledBack
             }
@@ -207,6 +204,40 @@ impl Signer {
     /// stays intact until this one is verified, or signs a purchase or a renewal.
     pub fn is_counter_foreign(&self) -> bool {
         self.is_counter_foreign
+    }
+
+    /// Returns the value to write to the counter with the next mark.
+    pub fn get_watermark(&self) -> Watermark {
+        self.watermark
+    }
+
+    /// Returns the length and root of a log that this device has held. A renewal must extend it.
+    pub fn get_log_head(&self) -> Option<(u64, Hash)> {
+        self.watermark.log_head
+    }
+
+    /// Records that this store can sign events under `voter`, in a log with the head from `compute_log_head`. Returns
+    /// whether the next commit has to write that to the counter.
+    pub fn record_held_voter(&mut self, voter: VoterId, compute_log_head: impl FnOnce() -> (u64, Hash)) -> bool {
+        let is_recorded = (self.watermark.held_voter, self.watermark.vouched_cut) == (Some(voter), None);
+        let is_new = !is_recorded && self.owns_voter_id(voter) && self.pledge.is_none();
+        if is_new {
+            let log_head = Some(compute_log_head());
+            self.watermark = Watermark { log_head, held_voter: Some(voter), vouched_cut: None, ..self.watermark };
+            self.change = self.change.max(Change::Watermark);
+        }
+        is_new
+    }
+
+    /// Returns this device's claim to vouch under all of `voters`.
+    pub fn get_claim(&self, voters: &[VoterId]) -> Claim {
+        let is_held = |&voter: &VoterId| self.owns_voter_id(voter) || self.watermark.held_voter == Some(voter);
+        match self.watermark.vouched_cut {
+            _ if !voters.is_empty() && voters.iter().all(|voter| self.retired_voters.contains(voter)) => Claim::Retired,
+            Some(cut_hash) => Claim::Vouched(cut_hash),
+            None if voters.iter().all(is_held) => Claim::Unused,
+            None => Claim::Absent,
+        }
     }
 
     /// Returns whether events under `voter` can come from this store alone.
@@ -221,11 +252,11 @@ impl Signer {
 
     /// Returns whether another store of this key has asked for an id since this one was last verified.
     pub fn is_replaced(&self) -> bool {
-        self.extension.is_replaced
+        self.is_replaced
     }
 
     /// Gives up the ids below `end_voter`, whatever the order says later.
-    pub fn exclude_voter_ids(&mut self, end_voter: VoterId) {
+    fn exclude_voter_ids(&mut self, end_voter: VoterId) {
         self.first_voter = self.first_voter.max(end_voter);
     }
 
@@ -233,10 +264,12 @@ impl Signer {
         self.end_voter.is_none_or(|end| voter < end)
     }
 
-    /// Records an own event, which may be released after the next commit. A store that lacks the first event under an id
-    /// may also lack the id's assignment, so that event cannot be redone.
-    pub fn record_event(&mut self, is_first: bool) {
-        self.change = self.change.max(if is_first { Change::State } else { Change::Event });
+    /// Records an own event under `voter`, which may be released after the next commit. A store that lacks the first event
+    /// under an id may also lack the id's assignment, so `can_redo` must be false for that event.
+    pub fn record_event(&mut self, voter: VoterId, can_redo: bool, log_head: (u64, Hash)) {
+        let end_voter = VoterId(voter.0.saturating_add(1));
+        self.watermark = Watermark { log_head: Some(log_head), end_voter, held_voter: Some(voter), vouched_cut: None };
+        self.change = self.change.max(if can_redo { Change::Event } else { Change::State });
     }
 
     /// Records a signed purchase. A store that lacks it would let a repetition lapse although it has applied.
@@ -272,10 +305,9 @@ impl Signer {
     /// then, so no earlier run has used one.
     pub fn record_ordered_entry(&mut self, entry: &Hash, next_voter: VoterId) {
         self.remove_salted_entry(entry);
-        if self.end_voter.take().is_some() || self.is_unconfirmed() {
+        if self.end_voter.take().is_some() {
             self.exclude_voter_ids(next_voter);
-            self.confirm_store();
-            (self.extension.is_replaced, self.is_counter_foreign) = (false, false);
+            (self.is_replaced, self.is_counter_foreign, self.change) = (false, false, Change::State);
         }
     }
 
@@ -287,7 +319,7 @@ impl Signer {
     /// Records that another store of this key may have asked for an id since `next_voter` was the next to be assigned.
     pub fn record_foreign_request(&mut self, next_voter: VoterId) {
         if self.is_verified_from(next_voter) || !self.salted_entries.is_empty() {
-            self.extension.is_replaced |= self.is_verified() && !self.is_unconfirmed();
+            self.is_replaced |= self.is_verified();
             self.end_voter = Some(self.end_voter.map_or(next_voter, |end| end.min(next_voter)));
             self.salted_entries.clear();
             self.change = Change::State;
@@ -302,23 +334,23 @@ impl Signer {
     /// Returns the agreement whose checkpoints this store has signed, and its ballot.
     pub fn get_signed_agreement(&self) -> Option<(Ballot, &Agreement)> {
         let Some(Pledge::Signed(agreement)) = &self.pledge else { return None };
-        Some((self.extension.pledge_ballot, agreement))
+        Some((self.pledge_ballot, agreement))
     }
 
     pub fn get_ballot(&self) -> Ballot {
-        self.extension.ballot
+        self.ballot
     }
 
     /// Promises to sign no cut of a ballot below `ballot`.
     fn raise_ballot(&mut self, ballot: Ballot) {
-        if ballot > self.extension.ballot {
-            (self.extension.ballot, self.change) = (ballot, Change::State);
+        if ballot > self.ballot {
+            (self.ballot, self.change) = (ballot, Change::State);
         }
     }
 
     /// Endorses `cut` unless a cut is signed, in a ballot that ranks it above every earlier endorsement.
     fn endorse_cut(&mut self, cut: &Cut) {
-        let SignerExtension { ballot, pledge_ballot, .. } = self.extension;
+        let (ballot, pledge_ballot) = (self.ballot, self.pledge_ballot);
         match &self.pledge {
             Some(Pledge::Signed(_)) => return,
             Some(Pledge::Endorsed(previous)) if (pledge_ballot, previous) == (ballot, cut) => return,
@@ -328,26 +360,42 @@ impl Signer {
             _ => {}
         }
         (self.pledge, self.change) = (Some(Pledge::Endorsed(cut.clone())), Change::State);
-        self.extension.pledge_ballot = self.extension.ballot;
+        self.pledge_ballot = self.ballot;
     }
 
     /// Promises not to sign the endorsed cut, if there is one. Returns the ballot from which other voters promise that.
     fn withdraw_endorsement(&mut self) -> Option<Ballot> {
-        let ballot = matches!(self.pledge, Some(Pledge::Endorsed(_))).then_some(self.extension.pledge_ballot + 1)?;
+        let ballot = matches!(self.pledge, Some(Pledge::Endorsed(_))).then_some(self.pledge_ballot + 1)?;
         self.raise_ballot(ballot);
         Some(ballot)
     }
 
-    /// Records that the voter `key` signs the checkpoints of `agreement`, which may be released after the next commit.
-    pub fn sign_agreement(&mut self, ballot: Ballot, agreement: Agreement, key: &PublicKey) {
-        if self.get_signed_agreement().is_some_and(|(_, signed)| signed.cut == agreement.cut) {
+    /// Records that the voter `key` signs the checkpoints of `agreement`, which may be released after the next commit. That
+    /// uses up its claim to `voters`, which are its ids in the rosters of the renewal.
+    pub fn sign_agreement(
+        &mut self,
+        group: &GroupId,
+        ballot: Ballot,
+        agreement: Agreement,
+        key: &PublicKey,
+        voters: &[VoterId],
+    ) {
+        if self.get_claim(voters) == Claim::Unused {
+            (self.watermark.vouched_cut, self.change) = (Some(agreement.cut.compute_hash(group)), Change::State);
+        }
+        if self.has_signed_cut(&agreement.cut) {
             return;
         }
         if agreement.cut.resumes.contains_key(key) {
             self.exclude_voter_ids(agreement.cut.pending_voters.end);
         }
-        (self.pledge, self.extension.pledge_ballot) = (Some(Pledge::Signed(agreement)), ballot);
+        (self.pledge, self.pledge_ballot) = (Some(Pledge::Signed(agreement)), ballot);
         (self.change, self.is_counter_foreign) = (Change::State, false);
+    }
+
+    /// Returns whether the pledge is a signature of `cut`.
+    pub fn has_signed_cut(&self, cut: &Cut) -> bool {
+        self.get_signed_agreement().is_some_and(|(_, signed)| signed.cut == *cut)
     }
 
     /// Ends the pledge if the order has superseded its cut, and returns whether it has.
@@ -356,30 +404,41 @@ impl Signer {
     }
 
     /// Gives up every id, because this store may lack events that the key has released.
-    pub fn abandon_voter_ids(&mut self) {
+    fn abandon_voter_ids(&mut self) {
         *self = Self {
             first_voter: self.first_voter,
+            retired_voters: std::mem::take(&mut self.retired_voters),
             is_restored: true,
+            watermark: self.watermark,
             change: Change::State,
             ..Self::new(self.generation, None)
         };
     }
 
-    /// Gives up every id, because another device of this key takes over.
-    pub fn retire_store(&mut self) {
+    /// Gives up every id and the claim to vouch, because the counter was cloned or rolled back with the store.
+    pub fn abandon_counter(&mut self) {
         self.abandon_voter_ids();
-        self.extension.is_replaced = true;
+        self.watermark.held_voter = None;
+    }
+
+    /// Gives up every id and the claim to vouch, because another device takes over the key's ids `voters`.
+    pub fn retire_store(&mut self, voters: &[VoterId]) {
+        if self.get_claim(voters) == Claim::Unused && self.get_signed_agreement().is_none() {
+            self.retired_voters = voters.to_vec();
+        }
+        self.abandon_counter();
+        self.is_replaced = true;
     }
 
     /// Returns whether the next commit has to write the counter. Until then, nothing that this state covers is sent.
     pub fn has_changes(&self) -> bool {
-        self.change != Change::None
+        self.change > Change::Watermark
     }
 
     /// Returns the mark for the commit that is starting, which must also store `self`. `generation` is random.
     pub fn start_commit(&mut self, generation: Generation) -> Option<CounterMark> {
         let change = Some(std::mem::take(&mut self.change)).filter(|&change| change != Change::None)?;
-        if change != Change::Counter {
+        if matches!(change, Change::Event | Change::State) {
             self.previous_generation = std::mem::replace(&mut self.generation, generation);
         }
         Some(CounterMark {

@@ -10,9 +10,12 @@ use super::*;
 
 impl StdHash for Signer {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (codec::encode(self), self.extension, self.change, self.is_counter_foreign).hash(hasher);
+        (codec::encode(self), self.watermark, self.change).hash(hasher);
     }
 }
+
+const GROUP: GroupId = GroupId([0; 32]);
+const LOG_HEAD: (u64, Hash) = (0, Hash::ZERO);
 
 fn create_cut(sequence: u32) -> Cut {
     let tips = vec![EventRef { id: EventId { voter: VoterId(0), sequence }, hash: Hash([0; 32]) }];
@@ -27,6 +30,10 @@ enum Output {
     /// By a store that owns this voter id.
     Endorsement(VoterId),
     Checkpoints(VoterId, u8),
+    /// An announcement of [`Claim::Vouched`] under this id, by any store.
+    Vouch(VoterId, Hash),
+    /// The end of `retire-device`, after which copies of the store announce [`Claim::Retired`].
+    Retirement(VoterId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,8 +45,6 @@ enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Store {
     signer: Signer,
-    /// Such a store gets its signer when it is opened.
-    is_version_2: bool,
     last_event: Option<EventId>,
     log_length: usize,
 }
@@ -49,14 +54,14 @@ struct Device {
     store: Option<Store>,
     counter: Option<(CounterMark, Option<EventId>)>,
     unverified: Option<Generation>,
-    is_counter_provisional: bool,
+    watermark: Watermark,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Commit {
     store: Option<Store>,
     mark: Option<(CounterMark, Option<EventId>)>,
-    is_provisional: bool,
+    watermark: Watermark,
     output: Option<Output>,
 }
 
@@ -82,8 +87,6 @@ struct World {
     released: BTreeSet<Output>,
     remaining: Budget,
     has_had_fault: bool,
-    /// Whether the user may still confirm a store. The user confirms one copy, and only if no other has signed.
-    can_confirm: bool,
     generation_count: u64,
     is_violated: bool,
     was_rolled_back: bool,
@@ -93,11 +96,13 @@ struct World {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Open,
-    ConfirmUpgrade,
     SignEvent,
     SignResume,
     Endorse,
     SignCheckpoints,
+    /// Signs a renewal with a store that does not own its id.
+    SignAsLost,
+    Retire,
     WriteStore,
     WriteCounter,
     Release,
@@ -124,25 +129,25 @@ enum Mutation {
     ReleaseBeforeCounter,
     IgnoreForeignResume,
     SharedFirstGeneration,
-    TrustSharedGeneration,
-    /// Gives a first counter to an unconfirmed store that has released a salted entry.
-    AdoptUnconfirmedStore,
+    /// The rule of release 0.4: a device that has held any id vouches under later ones.
+    ClaimLaterIds,
+    /// Leaves the vouched cut out of the counter.
+    ForgetVouch,
 }
 
-/// The state from which the model starts.
-#[derive(Clone, Copy, Debug)]
-enum Origin {
-    /// The store matches its counter.
-    Intact,
-    /// The store has format version 2, and no counter.
-    Version2,
-    /// The backup, and the second device's counter, have the first generation of format version 3.
-    SharedGeneration,
+impl Output {
+    /// Returns the voter id whose claim to vouch this output uses up.
+    fn get_claimed_voter(self) -> Option<VoterId> {
+        match self {
+            Self::Checkpoints(voter, _) | Self::Vouch(voter, _) | Self::Retirement(voter) => Some(voter),
+            Self::Event(..) | Self::Resume(_) | Self::Endorsement(_) => None,
+        }
+    }
 }
 
 impl Store {
     fn new(signer: Signer) -> Self {
-        Self { signer, is_version_2: false, last_event: None, log_length: 0 }
+        Self { signer, last_event: None, log_length: 0 }
     }
 }
 
@@ -159,29 +164,24 @@ impl World {
         self.generation_count += u64::from(store.signer.has_changes());
         let mark = store.signer.start_commit(self.generation_count).map(|mark| (mark, store.last_event));
         self.remaining.signature_count -= u8::from(output.is_some());
-        let is_provisional = store.signer.is_provisional();
-        self.commit = Some(Commit { store: Some(store.clone()), mark, is_provisional, output });
+        let watermark = store.signer.get_watermark();
+        self.commit = Some(Commit { store: Some(store.clone()), mark, watermark, output });
         self.memory = Some(store);
     }
 
     fn open_store(&mut self, mutation: Mutation) {
-        let Device { store, counter, unverified, is_counter_provisional } = self.devices[0].clone();
+        let Device { store, counter, unverified, mut watermark } = self.devices[0].clone();
         let is_new = store.is_none();
-        self.generation_count += u64::from(store.as_ref().is_none_or(|store| store.is_version_2));
+        self.generation_count += u64::from(is_new);
         let generation = if mutation == Mutation::SharedFirstGeneration { 0 } else { self.generation_count };
         let mut store = store.unwrap_or(Store::new(Signer::new(generation, None)));
-        if std::mem::take(&mut store.is_version_2) {
-            store.signer = Signer::new_unconfirmed(generation, Some(VoterId(0)));
-        }
         let mark = match counter {
             _ if mutation == Mutation::IgnoreCounter => Some(store.signer.get_mark()),
-            Some((mark, _)) if mutation == Mutation::TrustSharedGeneration => Some(mark),
-            None if mutation == Mutation::AdoptUnconfirmedStore && store.signer.is_unconfirmed() => {
-                Some(store.signer.create_counter())
-            }
-            _ => store.signer.select_mark(counter.map(|(mark, _)| (mark, is_counter_provisional)), is_new),
+            None if is_new => Some(store.signer.create_counter()),
+            _ => counter.map(|(mark, _)| mark),
         };
-        match store.signer.compare_counter(mark, unverified) {
+        watermark.vouched_cut.take_if(|_| mutation == Mutation::ForgetVouch);
+        match store.signer.compare_counter(mark, unverified, watermark) {
             Opening::Intact => {}
             Opening::Redo if mutation == Mutation::SkipRedo => {}
             Opening::Redo => (store.last_event, self.was_redone) = (counter.and_then(|(_, event)| event), true),
@@ -190,20 +190,33 @@ impl World {
         self.start_commit(store, None);
     }
 
-    fn sign_output(&mut self, action: Action) -> Option<()> {
+    fn sign_output(&mut self, action: Action, mutation: Mutation) -> Option<()> {
         let is_allowed = self.commit.is_none() && self.remaining.signature_count > 0;
         let mut store = self.memory.clone().filter(|_| is_allowed)?;
         let (voter, nonce, signer) =
             (self.get_voter(store.log_length), self.remaining.signature_count, &mut store.signer);
+        if mutation == Mutation::ClaimLaterIds {
+            signer.watermark.held_voter = signer.watermark.held_voter.map(|held| held.max(voter));
+        }
+        let agreement = Agreement { cut: create_cut(nonce.into()), endorsements: Default::default() };
+        let has_claim = signer.get_claim(&[voter]) == Claim::Unused;
         let output = match (action, signer.get_pledge()) {
             (Action::SignResume, _) => {
                 signer.record_salted_entry(Hash([nonce; 32]));
                 Output::Resume(nonce)
             }
-            _ if !signer.owns_voter_id(voter) || signer.is_unconfirmed() => return None,
+            (Action::Retire, _) if has_claim => {
+                signer.retire_store(&[voter]);
+                (signer.get_claim(&[voter]) == Claim::Retired).then_some(Output::Retirement(voter))?
+            }
+            (Action::SignAsLost, _) if has_claim && !signer.owns_voter_id(voter) => {
+                signer.sign_agreement(&GROUP, 0, agreement, &PublicKey([0; 32]), &[voter]);
+                Output::Vouch(voter, signer.watermark.vouched_cut?)
+            }
+            _ if !signer.owns_voter_id(voter) => return None,
             (Action::SignEvent, None) => {
                 let sequence = store.last_event.filter(|last| last.voter == voter).map_or(0, |last| last.sequence) + 1;
-                signer.record_event(sequence == 1);
+                signer.record_event(voter, sequence > 1, LOG_HEAD);
                 Output::Event(*store.last_event.insert(EventId { voter, sequence }), nonce)
             }
             (Action::Endorse, None) => {
@@ -211,8 +224,7 @@ impl World {
                 Output::Endorsement(voter)
             }
             (Action::SignCheckpoints, None | Some(Pledge::Endorsed(_))) => {
-                let agreement = Agreement { cut: create_cut(nonce.into()), endorsements: Default::default() };
-                signer.sign_agreement(0, agreement, &PublicKey([0; 32]));
+                signer.sign_agreement(&GROUP, 0, agreement, &PublicKey([0; 32]), &[voter]);
                 Output::Checkpoints(voter, nonce)
             }
             _ => return None,
@@ -225,8 +237,9 @@ impl World {
         self.is_violated |= self.released.iter().any(|earlier| match (*earlier, output) {
             (Output::Event(earlier, _), Output::Event(id, _)) => earlier == id,
             (Output::Endorsement(voter) | Output::Checkpoints(voter, _), Output::Event(id, _)) => voter == id.voter,
-            (Output::Checkpoints(earlier, _), Output::Checkpoints(voter, _)) => earlier == voter,
-            _ => false,
+            (Output::Vouch(voter, _) | Output::Retirement(voter), Output::Event(id, _)) => voter == id.voter,
+            (Output::Retirement(_), Output::Retirement(_)) => false,
+            (earlier, _) => earlier.get_claimed_voter().is_some_and(|voter| output.get_claimed_voter() == Some(voter)),
         });
         self.released.insert(output);
     }
@@ -250,6 +263,7 @@ impl World {
             }
         }
         store.signer.release_pledge(|_| self.get_voter(start) != self.get_voter(end));
+        store.signer.record_held_voter(self.get_voter(end), || LOG_HEAD);
         self.memory = Some(store);
         Some(())
     }
@@ -273,22 +287,21 @@ impl World {
     fn apply_action(&mut self, action: Action, mutation: Mutation) -> Option<()> {
         match action {
             Action::Open if self.memory.is_none() => self.open_store(mutation),
-            Action::ConfirmUpgrade if self.commit.is_none() && std::mem::take(&mut self.can_confirm) => {
-                let mut store = self.memory.take().filter(|store| store.signer.is_unconfirmed())?;
-                store.signer.confirm_store();
-                self.start_commit(store, None);
-            }
-            Action::SignEvent | Action::SignResume | Action::Endorse | Action::SignCheckpoints => {
-                self.sign_output(action)?
-            }
+            Action::SignEvent
+            | Action::SignResume
+            | Action::Endorse
+            | Action::SignCheckpoints
+            | Action::SignAsLost
+            | Action::Retire => self.sign_output(action, mutation)?,
             Action::WriteStore => self.devices[0].store = Some(self.commit.as_mut()?.store.take()?),
             Action::WriteCounter => {
-                let Commit { store, mark, is_provisional, .. } = self.commit.as_mut()?;
+                let Commit { store, mark, watermark, .. } = self.commit.as_mut()?;
                 let value = mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?;
-                let Device { counter, unverified, is_counter_provisional, .. } = &mut self.devices[0];
-                *unverified = self.memory.as_ref()?.signer.is_counter_foreign().then_some(value.0.generation);
-                if unverified.is_none() {
-                    (*counter, *is_counter_provisional) = (Some(value), *is_provisional);
+                let device = &mut self.devices[0];
+                device.unverified = self.memory.as_ref()?.signer.is_counter_foreign().then_some(value.0.generation);
+                device.watermark = *watermark;
+                if device.unverified.is_none() {
+                    device.counter = Some(value);
                 }
             }
             Action::Release => {
@@ -319,7 +332,7 @@ impl World {
     }
 }
 
-struct SignerModel(Mutation, Budget, Origin);
+struct SignerModel(Mutation, Budget);
 
 impl Model for SignerModel {
     type State = World;
@@ -327,20 +340,15 @@ impl Model for SignerModel {
 
     fn init_states(&self) -> Vec<World> {
         let mut signer = Signer::new(0, Some(VoterId(0)));
-        signer.record_event(true);
+        signer.record_event(VoterId(0), false, LOG_HEAD);
         signer.start_commit(1);
         let (counter, last_event) = (Some((signer.get_mark(), None)), Some(EventId { voter: VoterId(0), sequence: 1 }));
-        let is_version_2 = matches!(self.2, Origin::Version2);
-        let store = Some(Store { is_version_2, last_event, ..Store::new(signer) });
-        let device = Device { store, counter: counter.filter(|_| !is_version_2), ..Device::default() };
-        let backup = matches!(self.2, Origin::SharedGeneration)
-            .then(|| Store::new(Signer::new(compute_shared_generation(), Some(VoterId(0)))));
-        let counter = backup.as_ref().map(|backup| (backup.signer.get_mark(), None));
+        let watermark = signer.get_watermark();
+        let device =
+            Device { store: Some(Store { last_event, ..Store::new(signer) }), counter, unverified: None, watermark };
         let released = last_event.map(|id| Output::Event(id, u8::MAX)).into_iter().collect();
         vec![World {
-            devices: [device, Device { counter, ..Device::default() }],
-            backup,
-            can_confirm: is_version_2,
+            devices: [device, Device::default()],
             released,
             remaining: self.1,
             generation_count: 1,
@@ -362,7 +370,7 @@ impl Model for SignerModel {
             Crash,
         ]);
         actions.extend([TakeBackup, Restore, Wipe, SwitchDevice, AssignId, ExecuteRecord, InstallCheckpoint]);
-        actions.extend([SwitchToEmptyDevice, SwapBackup, ConfirmUpgrade]);
+        actions.extend([SwitchToEmptyDevice, SwapBackup, SignAsLost, Retire]);
         actions.extend((1..=self.1.signature_count).map(OrderResume));
     }
 
@@ -382,6 +390,9 @@ impl Model for SignerModel {
             Property::<Self>::sometimes("redo", |model, world| {
                 model.1.crash_count == 0 || world.was_redone && !world.has_had_fault
             }),
+            Property::<Self>::sometimes("a lost store vouches on its own device", |_, world| {
+                world.was_rolled_back && world.released.iter().any(|output| matches!(output, Output::Vouch(..)))
+            }),
             Property::<Self>::sometimes("a restored store signs under a new id", |_, world| {
                 let is_new = |output: &Output| matches!(output, Output::Event(id, _) if id.voter > VoterId(0));
                 world.was_rolled_back && world.memory.is_some() && world.released.iter().any(is_new)
@@ -392,45 +403,35 @@ impl Model for SignerModel {
 
 const LARGE_BUDGET: Budget = Budget { signature_count: 3, fault_count: 2, crash_count: 1 };
 
-fn check_signer(budget: Budget, origins: &[Origin]) {
-    for &origin in origins {
-        let checker = SignerModel(Mutation::None, budget, origin).checker().threads(4).spawn_dfs().join();
-        println!("{origin:?}, {budget:?}: {} states", checker.unique_state_count());
-        checker.assert_properties();
-    }
+fn check_signer(budget: Budget) {
+    let checker = SignerModel(Mutation::None, budget).checker().threads(4).spawn_dfs().join();
+    println!("{budget:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
 }
 
 #[test]
-fn no_crash_restore_or_second_device_makes_the_key_sign_a_conflict() {
-    check_signer(Budget { signature_count: 2, ..LARGE_BUDGET }, &[Origin::Intact]);
-    check_signer(Budget { fault_count: 1, ..LARGE_BUDGET }, &[Origin::Intact]);
-}
-
-#[test]
-fn no_store_of_an_earlier_release_makes_the_key_sign_a_conflict() {
-    for (signature_count, fault_count, crash_count) in [(2, 2, 0), (2, 1, 1), (3, 1, 0)] {
-        let budget = Budget { signature_count, fault_count, crash_count };
-        check_signer(budget, &[Origin::Version2, Origin::SharedGeneration]);
-    }
+fn no_crash_restore_or_second_device_makes_the_key_sign_a_conflict_or_vouch_twice() {
+    check_signer(Budget { signature_count: 2, ..LARGE_BUDGET });
+    check_signer(Budget { fault_count: 1, ..LARGE_BUDGET });
 }
 
 #[test]
 #[ignore = "takes many CPU minutes"]
-fn no_longer_run_makes_the_key_sign_a_conflict() {
-    check_signer(LARGE_BUDGET, &[Origin::Intact, Origin::Version2, Origin::SharedGeneration]);
+fn no_longer_run_makes_the_key_sign_a_conflict_or_vouch_twice() {
+    check_signer(LARGE_BUDGET);
 }
 
 #[test]
 fn each_misuse_of_the_signer_gives_a_conflict() {
     let two_signatures = Budget { signature_count: 2, fault_count: 1, crash_count: 0 };
     for model in [
-        SignerModel(Mutation::IgnoreCounter, two_signatures, Origin::Intact),
-        SignerModel(Mutation::SkipRedo, two_signatures, Origin::Intact),
-        SignerModel(Mutation::ReleaseBeforeCounter, two_signatures, Origin::Intact),
-        SignerModel(Mutation::SharedFirstGeneration, Budget { fault_count: 2, ..two_signatures }, Origin::Intact),
-        SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }, Origin::Intact),
-        SignerModel(Mutation::TrustSharedGeneration, two_signatures, Origin::SharedGeneration),
-        SignerModel(Mutation::AdoptUnconfirmedStore, Budget { signature_count: 3, ..two_signatures }, Origin::Version2),
+        SignerModel(Mutation::IgnoreCounter, two_signatures),
+        SignerModel(Mutation::SkipRedo, two_signatures),
+        SignerModel(Mutation::ReleaseBeforeCounter, two_signatures),
+        SignerModel(Mutation::SharedFirstGeneration, Budget { fault_count: 2, ..two_signatures }),
+        SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }),
+        SignerModel(Mutation::ClaimLaterIds, Budget { crash_count: 0, ..LARGE_BUDGET }),
+        SignerModel(Mutation::ForgetVouch, two_signatures),
     ] {
         model.checker().threads(4).spawn_dfs().join().assert_any_discovery("no conflict");
     }

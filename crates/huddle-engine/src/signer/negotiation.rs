@@ -3,24 +3,26 @@
 //! Each endorses the cut of the events that it holds, and these converge because nobody signs a further event. A voter
 //! with an intact store endorses in increasing [rank](compute_rank), and signs only a cut that every voter has endorsed
 //! at its own latest rank or above. So all such voters sign the same cut. Safety depends on no timeout.
+//!
+//! Invariant: two cuts of one roster both get a lost store's signature only if a user has confirmed one of them. Intact
+//! stores sign first, and a lost one only once the devices that have vouched for the cut [support](assess_support) it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_ledger::{Cut, get_max_lost_count};
+use huddle_ledger::{Cut, StoreStatus, Support, assess_support};
 use huddle_link::MemberId;
-use huddle_types::{EventId, EventRef, GroupId, Hash, Height, Instant, Operation, PublicKey, Roster, Signature, codec};
+use huddle_types::{
+    EventId, EventRef, GroupId, Hash, Height, Instant, Operation, PublicKey, Roster, Signature, Voter, VoterId, codec,
+};
 use serde::{Deserialize, Serialize};
 
-use super::{Pledge, Signer};
+use super::{Claim, Pledge, Signer};
 
 /// Numbers the attempts of a negotiation. A voter with an intact store signs no cut of a ballot below its own.
 pub type Ballot = u64;
 
 /// The limit on the rise of a ballot in one step, so that a dishonest voter cannot exhaust the ballots.
 const MAX_BALLOT_INCREMENT: Ballot = 1 << 24;
-
-/// Ends the salt of a `Resume` for which [`build_resume_salt`] got `is_known_device`.
-const KNOWN_DEVICE_SUFFIX: [u8; 2] = *b"id";
 
 /// A cut that every voter has endorsed in one ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,17 @@ pub enum Stage {
     Complete,
 }
 
+/// Whether a voter's user has stated that no other device of the group's voters takes part in another renewal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UserConfirmation {
+    /// The user was not asked.
+    None,
+    /// The renewal waits for it.
+    Awaited,
+    /// It was given for the cut that the voter has vouched for.
+    Given,
+}
+
 /// One voter's state in a renewal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterState {
@@ -59,6 +72,10 @@ pub struct VoterState {
     pub can_vote: bool,
     /// A salted `Resume`, if it cannot use that id or the one that the pending checkpoint gives it.
     pub resume: Option<Operation>,
+    /// Its device's claim to vouch under those ids.
+    pub claim: Claim,
+    /// Its user's part in the renewal.
+    pub confirmation: UserConfirmation,
     /// A short hash of [`Cut::tips`] of the events that it holds.
     pub tips_tag: [u8; 4],
     /// The hash of the cut that it endorses in `ballot`, and its endorsement.
@@ -93,22 +110,14 @@ impl Announcement {
     }
 }
 
-/// Returns the digest that an endorsement signs. Pledges in stores of format version 3 have ballot 0.
+/// Returns the digest that an endorsement signs.
 pub(crate) fn hash_endorsement(ballot: Ballot, cut_hash: Hash) -> Hash {
-    if ballot == 0 { cut_hash } else { Hash::compute("huddle/renewal-ballot", &(ballot, cut_hash)) }
+    Hash::compute("huddle/renewal-ballot", &(ballot, cut_hash))
 }
 
-/// Returns the salt of a lost voter's `Resume`, with 48 bits of `random_bytes`. `is_known_device` states that its device
-/// has voted in this group or owned its id in the roster, and has vouched in no renewal since, or that its store was
-/// retired under that id.
-pub(crate) fn build_resume_salt(mut random_bytes: [u8; 8], is_known_device: bool) -> [u8; 8] {
-    random_bytes[6..].copy_from_slice(&if is_known_device { KNOWN_DEVICE_SUFFIX } else { [0; 2] });
-    random_bytes
-}
-
-/// Returns the `is_known_device` of [`build_resume_salt`].
-pub(crate) fn is_from_known_device(resume: &Operation) -> bool {
-    matches!(resume, Operation::Resume { salt, .. } if salt.ends_with(&KNOWN_DEVICE_SUFFIX))
+/// Lists the ids that `key` has among `voters`.
+pub(crate) fn list_voter_ids<'a>(voters: impl IntoIterator<Item = &'a Voter>, key: &PublicKey) -> Vec<VoterId> {
+    voters.into_iter().filter(|voter| voter.key == *key).map(|voter| voter.id).collect()
 }
 
 /// Returns the position of an endorsement in a total order. Further events or lost voters raise it within a ballot.
@@ -129,6 +138,37 @@ pub(crate) enum Need {
     Unsafe,
 }
 
+/// Whether a voter may sign a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Permission {
+    Granted,
+    /// It depends on other voters' announcements.
+    Deferred,
+    NeedsConfirmation,
+}
+
+/// What one voter's state means for a given cut.
+#[derive(Clone, Copy)]
+struct Contribution {
+    /// Its status once it has signed the cut.
+    status: StoreStatus,
+    /// Whether that status is binding.
+    is_committed: bool,
+    is_confirmed: bool,
+}
+
+impl Contribution {
+    fn new(cut_hash: Hash, is_lost: bool, claim: Claim, is_confirmed: bool) -> Self {
+        let status = match claim {
+            Claim::Retired => StoreStatus::Retired,
+            _ if claim != Claim::Unused && claim != Claim::Vouched(cut_hash) => StoreStatus::Lost,
+            _ if is_lost => StoreStatus::LostOnSameDevice,
+            _ => StoreStatus::Intact,
+        };
+        Self { status, is_committed: claim != Claim::Unused, is_confirmed }
+    }
+}
+
 /// What a voter knows apart from its [`Signer`] and the announcements.
 pub(crate) struct LocalView<'a> {
     pub group: &'a GroupId,
@@ -136,6 +176,8 @@ pub(crate) struct LocalView<'a> {
     pub roster: &'a Roster,
     /// The voters whose endorsements a renewal needs.
     pub keys: BTreeSet<PublicKey>,
+    /// Its own ids among those voters.
+    pub voter_ids: Vec<VoterId>,
     pub height: Height,
     /// As in [`VoterState`], like `resume`.
     pub can_vote: bool,
@@ -230,57 +272,63 @@ impl Negotiation {
         let stages = self.iter_states(view.height).map(|state| (state.key, state.stage));
         let stages = BTreeMap::from_iter(stages.chain([(view.key, view.get_stage(signer))]));
         let keys = view.roster.voters.iter().map(|voter| &voter.key);
-        let voting_count = keys.clone().filter(|key| stages.get(key).is_none_or(|&each| each == Stage::Voting)).count();
+        let voting_count = keys.filter(|key| stages.get(key).is_none_or(|&each| each == Stage::Voting)).count();
         if self.has_unsigned_quorum(view, signer, 0) {
             Need::Cancellation
         } else if voting_count >= view.roster.get_quorum() {
             Need::None
-        } else if keys.filter(|key| lost.contains_key(key)).count() > get_max_lost_count(view.roster) {
+        } else if assess_support(view.roster, |key| StoreStatus::from_loss(lost.contains_key(key)))
+            == Support::Insufficient
+        {
             Need::Unsafe
         } else {
             Need::Renewal
         }
     }
 
-    /// Returns whether this voter may sign `cut` only if no other device of its key has run since this one did.
-    ///
-    /// A lost voter's former device may have vouched for such a device in another renewal, of which no store in `cut` has a
-    /// record. That renewal needed every key, so the signature of one honest, intact voter rules it out too.
-    pub fn requires_latest_device(&self, view: &LocalView, signer: &Signer, cut: &Cut) -> bool {
+    /// Returns whether this voter may sign `cut`, whose renewal passes through `rosters`. `is_confirmed` is whether its user
+    /// has confirmed that cut.
+    pub fn check_permission(
+        &self,
+        view: &LocalView,
+        signer: &Signer,
+        cut: &Cut,
+        rosters: &[Roster],
+        is_confirmed: bool,
+    ) -> Permission {
         let cut_hash = cut.compute_hash(view.group);
-        let intact_signers = self.iter_states(view.height).filter(|state| {
-            state.stage == Stage::Signed
-                && state.endorsement.is_some_and(|(hash, _)| hash == cut_hash)
-                && !cut.resumes.contains_key(&state.key)
-        });
-        !cut.resumes.contains_key(&view.key)
-            && !cut.resumes.values().all(is_from_known_device)
-            && signer.get_signed_agreement().is_none_or(|(_, signed)| signed.cut != *cut)
-            && intact_signers.count() <= view.keys.len().saturating_sub(1) / 3
-    }
-
-    /// Returns whether this voter may send its signed agreement although another device of its key may have run since.
-    ///
-    /// Two cuts complete only if a lost store signs one that counts its key as intact, for which it needs the agreement.
-    /// So each other such key must have answered: from a known device, or from an intact store that has signed no other cut.
-    /// Returns `None` while that depends on a missing answer.
-    pub fn can_repeat_agreement(&self, view: &LocalView, signer: &Signer) -> Option<bool> {
-        let Some((_, Agreement { cut, .. })) = signer.get_signed_agreement().filter(|_| view.resume.is_none()) else {
-            return Some(true);
+        let is_lost = |key, resume: &Option<_>| resume.is_some() || cut.resumes.contains_key(key);
+        let mut contributions = BTreeMap::from_iter(self.iter_states(view.height).map(|state| {
+            let is_confirmed = state.confirmation == UserConfirmation::Given;
+            (state.key, Contribution::new(cut_hash, is_lost(&state.key, &state.resume), state.claim, is_confirmed))
+        }));
+        let claim = signer.get_claim(&list_voter_ids(rosters.iter().flat_map(|roster| &roster.voters), &view.key));
+        let own = Contribution::new(cut_hash, is_lost(&view.key, &view.resume), claim, is_confirmed);
+        contributions.insert(view.key, Contribution { is_committed: true, ..own });
+        let assess_contributions = |roster, is_counted: fn(&Contribution) -> bool| {
+            assess_support(roster, |key| {
+                contributions.get(key).filter(|&each| is_counted(each)).map_or(StoreStatus::Lost, |each| each.status)
+            })
         };
-        // The others need the agreement to find that too many stores are lost, and no voter completes it then.
-        if self.assess_need(view, signer) == Need::Unsafe {
-            return Some(true);
+
+        if own.status != StoreStatus::Intact {
+            let is_supported = |roster| match assess_contributions(roster, |each| each.is_committed) {
+                Support::NeedsConfirmation => {
+                    assess_contributions(roster, |each| each.is_committed && each.is_confirmed) != Support::Insufficient
+                }
+                support => support == Support::Sufficient,
+            };
+            return if rosters.iter().all(is_supported) { Permission::Granted } else { Permission::Deferred };
         }
-        let cut_hash = cut.compute_hash(view.group);
-        let is_other_intact = |key: &PublicKey| *key != view.key && !cut.resumes.contains_key(key);
-        let states = Vec::from_iter(self.iter_states(view.height).filter(|state| is_other_intact(&state.key)));
-        let is_safe = states.iter().all(|state| match &state.resume {
-            Some(resume) => is_from_known_device(resume),
-            None => state.stage < Stage::Signed || state.endorsement.is_some_and(|(hash, _)| hash == cut_hash),
-        });
-        let has_all_states = states.len() >= view.keys.iter().filter(|key| is_other_intact(key)).count();
-        (!is_safe || has_all_states).then_some(is_safe)
+        // A signature cannot be withdrawn, so an intact store gives it only if the lost ones can follow.
+        match rosters.iter().map(|roster| assess_contributions(roster, |_| true)).min() {
+            Some(Support::Sufficient) => Permission::Granted,
+            Some(Support::NeedsConfirmation) if is_confirmed => Permission::Granted,
+            Some(Support::NeedsConfirmation) if view.keys.iter().all(|key| contributions.contains_key(key)) => {
+                Permission::NeedsConfirmation
+            }
+            _ => Permission::Deferred,
+        }
     }
 
     /// Updates the pledge of `signer` for the `held` events. Returns the state to announce, and the agreement to sign.
@@ -331,6 +379,8 @@ impl Negotiation {
             stage: view.get_stage(signer),
             can_vote: view.can_vote,
             resume: view.resume.clone(),
+            claim: signer.get_claim(&view.voter_ids),
+            confirmation: UserConfirmation::None,
             tips_tag,
             endorsement,
             is_refused,

@@ -1,15 +1,16 @@
 //! Explores [`Negotiation`] with delayed, reordered, lost and replayed announcements, late events, and keys that run on
 //! two devices. From every state, the voters must also finish or cancel the renewal with either device of each key.
+//! Two cuts must not both complete unless a user has confirmed one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash as StdHash, Hasher};
 
-use huddle_types::{AccountId, EventId, EventRef, Fingerprint, GroupId, Instant, Roster, Signature, Voter, codec};
+use huddle_types::{AccountId, EventId, EventRef, Fingerprint, Instant, Roster, Signature, Voter, codec};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 use stateright::{Checker, Model, Property};
 
-use super::negotiation::{LocalView, Negotiation, Stage, VoterState, build_resume_salt};
+use super::negotiation::{LocalView, Negotiation, Permission, Stage, UserConfirmation, VoterState};
 use super::*;
 
 const GROUP: GroupId = GroupId([0; 32]);
@@ -29,8 +30,8 @@ struct Device {
     negotiation: Negotiation,
     /// The number of each voter's events that it holds.
     tips: Vec<u32>,
-    /// Whether it has taken a step of the negotiation. Tracked only for [`NegotiationModel::has_confirmations`].
-    has_run: bool,
+    /// The hash of the cut that its user has confirmed.
+    confirmed_cut: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -42,14 +43,16 @@ struct Network {
     signers: BTreeMap<Vec<u8>, BTreeSet<u8>>,
     /// The number of events that each voter has signed.
     tips: Vec<u32>,
+    /// The hashes of the cuts that any user has confirmed.
+    confirmed_cuts: BTreeSet<Hash>,
 }
 
 impl StdHash for Network {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        for Device { signer, negotiation, tips, has_run, .. } in &self.devices {
-            (signer, codec::encode(negotiation), tips, has_run).hash(hasher);
+        for Device { signer, negotiation, tips, confirmed_cut, .. } in &self.devices {
+            (signer, codec::encode(negotiation), tips, confirmed_cut).hash(hasher);
         }
-        (Vec::from_iter(self.messages.keys()), &self.signers, &self.tips).hash(hasher);
+        (Vec::from_iter(self.messages.keys()), &self.signers, &self.tips, &self.confirmed_cuts).hash(hasher);
     }
 }
 
@@ -61,13 +64,27 @@ enum Action {
     Step,
 }
 
+/// When a voter signs an agreed cut.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    /// The product's rule, with users who confirm whenever they are asked.
+    Confirming,
+    /// The product's rule, with users who never confirm.
+    Unattended,
+    /// At once, as in release 0.4 on a device that has run without a pause.
+    AnyIntactVoter,
+    /// Like `Unattended`, but a lost store does not wait for the intact ones.
+    LostStoresFirst,
+    /// Like `Confirming`, but voter 0 vouches without asking its user.
+    LowerVoterWins,
+}
+
 struct NegotiationModel {
     roster: Roster,
     /// Each device's voter, and whether its store is intact.
     devices: Vec<(u8, bool)>,
     max_event_count: u32,
-    /// Whether an intact device counts as its key's latest only until another device of that key has run.
-    has_confirmations: bool,
+    rule: Rule,
 }
 
 impl NegotiationModel {
@@ -80,23 +97,13 @@ impl NegotiationModel {
             key: PublicKey([index; 32]),
         };
         let voters = BTreeSet::from_iter(devices.iter().map(|&(voter, _)| voter)).into_iter().map(create_voter);
-        Self {
-            roster: Roster { epoch: 0, voters: voters.collect() },
-            devices,
-            max_event_count,
-            has_confirmations: false,
-        }
+        Self { roster: Roster { epoch: 0, voters: voters.collect() }, devices, max_event_count, rule: Rule::Confirming }
     }
 
     /// Does what the engine does in one step of device `index`, and returns its announcement.
     fn run_step(&self, network: &mut Network, index: usize) -> Message {
-        let own = &network.devices[index];
-        let others =
-            Vec::from_iter(network.devices.iter().filter(|each| each.voter == own.voter && each.salt != own.salt));
-        let (is_known_device, is_latest_device) = (others.is_empty(), others.iter().all(|other| !other.has_run));
-        let Device { voter, salt, signer, negotiation, tips, has_run } = &mut network.devices[index];
-        *has_run = self.has_confirmations;
-        let salt = build_resume_salt([*salt; 8], is_known_device);
+        let Device { voter, salt, signer, negotiation, tips, confirmed_cut } = &mut network.devices[index];
+        let salt = [*salt; 8];
         let Voter { id, key, .. } = self.roster.voters[usize::from(*voter)];
         let resume = Operation::Resume { checkpoint: Fingerprint::compute(&GROUP, &[0; 32]), salt };
         let view = LocalView {
@@ -104,6 +111,7 @@ impl NegotiationModel {
             key,
             roster: &self.roster,
             keys: self.roster.voters.iter().map(|voter| voter.key).collect(),
+            voter_ids: vec![id],
             height: 0,
             can_vote: signer.owns_voter_id(id),
             resume: (!signer.owns_voter_id(id)).then_some(resume),
@@ -114,17 +122,33 @@ impl NegotiationModel {
         let next_voter = VoterId(self.roster.voters.len() as u32);
         let held = Cut { height: 0, tips, pending_voters: next_voter..next_voter, resumes: BTreeMap::new() };
         let (mut state, agreement) = negotiation.run_step(&view, signer, held, |_| Signature([0; 64]));
-        if let Some((ballot, agreement)) = agreement
-            && (is_latest_device || !negotiation.requires_latest_device(&view, signer, &agreement.cut))
-        {
-            network.signers.entry(codec::encode(&agreement.cut)).or_default().insert(*voter);
-            signer.sign_agreement(ballot, agreement, &key);
+        if let Some((ballot, agreement)) = agreement {
+            let (cut, rosters) = (&agreement.cut, std::slice::from_ref(&self.roster));
+            let cut_hash = cut.compute_hash(&GROUP);
+            let check_permission = |confirmed_cut: Option<Hash>| {
+                negotiation.check_permission(&view, signer, cut, rosters, confirmed_cut == Some(cut_hash))
+            };
+            if matches!(self.rule, Rule::Confirming | Rule::LowerVoterWins)
+                && check_permission(*confirmed_cut) == Permission::NeedsConfirmation
+            {
+                *confirmed_cut = Some(cut_hash);
+                network.confirmed_cuts.extend(confirmed_cut.filter(|_| self.rule == Rule::Confirming || *voter > 0));
+            }
+            let is_unchecked =
+                self.rule == Rule::AnyIntactVoter || self.rule == Rule::LostStoresFirst && view.resume.is_some();
+            if is_unchecked || check_permission(*confirmed_cut) == Permission::Granted {
+                network.signers.entry(codec::encode(cut)).or_default().insert(*voter);
+                signer.sign_agreement(&GROUP, ballot, agreement, &key, &[id]);
+            }
         }
         signer.start_commit(0);
         let signed = signer.get_signed_agreement().filter(|_| signer.owns_voter_id(id));
         state.stage = signed.map_or(state.stage.min(Stage::Stopped), |_| Stage::Signed);
-        let can_send = is_latest_device || negotiation.can_repeat_agreement(&view, signer) == Some(true);
-        (state, signed.filter(|_| can_send).map(|(ballot, agreement)| (ballot, agreement.clone())))
+        state.claim = signer.get_claim(&[id]);
+        if confirmed_cut.is_some_and(|hash| state.claim == Claim::Vouched(hash)) {
+            state.confirmation = UserConfirmation::Given;
+        }
+        (state, signed.map(|(ballot, agreement)| (ballot, agreement.clone())))
     }
 
     /// Returns whether the devices with `indices`, once connected, all sign one cut or leave a quorum free to vote.
@@ -154,11 +178,25 @@ impl NegotiationModel {
         let complete = network.signers.iter().filter(|(_, signers)| signers.len() == self.roster.voters.len());
         complete.map(|(cut, _)| codec::decode(cut).unwrap())
     }
+
+    /// Counts the complete cuts that no user has confirmed.
+    fn count_unconfirmed_cuts(&self, network: &Network) -> usize {
+        self.iter_complete_cuts(network)
+            .filter(|cut| !network.confirmed_cuts.contains(&cut.compute_hash(&GROUP)))
+            .count()
+    }
 }
 
 impl Device {
     fn can_sign_event(&self) -> bool {
         self.signer.owns_voter_id(VoterId(self.voter.into())) && self.signer.get_pledge().is_none()
+    }
+
+    /// Replaces the store with an empty one, and keeps the counter.
+    fn wipe_store(&mut self, salt: u8) {
+        let mut signer = Signer::new(u64::MAX, None);
+        signer.compare_counter(Some(self.signer.get_mark()), None, self.signer.get_watermark());
+        (self.signer, self.salt, self.confirmed_cut) = (signer, salt, None);
     }
 
     /// The preference between two devices of a key has always timed out.
@@ -175,15 +213,21 @@ impl Model for NegotiationModel {
 
     fn init_states(&self) -> Vec<Network> {
         let tips = vec![0; self.roster.voters.len()];
+        let create_signer = |voter: u8, is_intact: bool| {
+            let mut signer = Signer::new(0, is_intact.then_some(VoterId(0)));
+            signer.record_held_voter(VoterId(voter.into()), || (0, Hash::ZERO));
+            signer
+        };
         let devices = (0..).zip(&self.devices).map(|(salt, &(voter, is_intact))| Device {
             voter,
             salt,
-            signer: Signer::new(0, is_intact.then_some(VoterId(0))),
+            signer: create_signer(voter, is_intact),
             negotiation: Negotiation::default(),
             tips: tips.clone(),
-            has_run: false,
+            confirmed_cut: None,
         });
-        vec![Network { devices: devices.collect(), messages: BTreeMap::new(), signers: BTreeMap::new(), tips }]
+        let (messages, signers, confirmed_cuts) = Default::default();
+        vec![Network { devices: devices.collect(), messages, signers, tips, confirmed_cuts }]
     }
 
     fn actions(&self, network: &Network, actions: &mut Vec<Self::Action>) {
@@ -236,6 +280,9 @@ impl Model for NegotiationModel {
                     lost.count() <= huddle_ledger::get_max_lost_count(&model.roster)
                 })
             }),
+            Property::<Self>::always("no two sets of devices vouch without a confirmation", |model, network| {
+                model.count_unconfirmed_cuts(network) <= 1
+            }),
             Property::<Self>::always("no deadlock", |model, network| {
                 model.list_device_choices().iter().all(|indices| model.can_finish(network.clone(), indices))
             }),
@@ -265,7 +312,7 @@ fn check_random_paths(model: &NegotiationModel, path_count: u64) {
     for seed in 0..path_count {
         let (rng, mut network) = (&mut ChaCha20Rng::seed_from_u64(seed), model.init_states().remove(0));
         let (mut is_running, delivery_ratio) = (Vec::new(), rng.random_range(0.5..1.0));
-        for step in 0..20 * model.devices.len() {
+        for step in 0..24 * model.devices.len() {
             if step == 0 || rng.random_ratio(1, 5 * model.devices.len() as u32) {
                 let is_single = |voter| model.devices.iter().filter(|device| device.0 == voter).count() == 1;
                 is_running = model.devices.iter().map(|&(voter, _)| is_single(voter) || rng.random_bool(0.6)).collect();
@@ -310,63 +357,88 @@ fn three_voters_finish_or_cancel_with_old_devices_and_their_replacements() {
     }
 }
 
-/// How many runs of [`count_completed_runs`] had each result.
+/// How many runs of [`count_runs`] had each result.
 #[derive(Debug, Default)]
 struct RunCounts {
-    /// A cut completed.
-    complete_count: usize,
-    /// After that, another cut got its first signature of an intact voter.
-    late_cut_count: usize,
-    /// Two cuts completed.
-    conflict_count: usize,
+    /// A cut completed without a confirmation, although too few stores were intact for `2h - n > f`.
+    unconfirmed_count: usize,
+    /// Two cuts completed, one of them without a confirmation.
+    reversal_count: usize,
+    /// Two cuts completed without a confirmation.
+    violation_count: usize,
 }
 
-/// Gives each of `voters` an intact and a lost device, runs one of them at a time, and switches them at random.
-fn count_completed_runs(voters: &[u8], has_confirmations: bool) -> RunCounts {
-    let model = NegotiationModel { has_confirmations, ..NegotiationModel::new(voters, voters, 0) };
-    let count_vouched_cuts = |network: &Network| {
-        let cuts = network.signers.iter().map(|(cut, signers)| (codec::decode::<Cut>(cut).unwrap(), signers));
-        cuts.filter(|(cut, signers)| signers.iter().any(|&voter| !cut.resumes.contains_key(&PublicKey([voter; 32]))))
-            .count()
-    };
-    let (choices, mut counts) = (model.list_device_choices(), RunCounts::default());
-    for seed in 0..500 {
+/// Gives each of `voter_count` voters an intact and a lost device, runs one of them at a time, and switches them at
+/// random. Between switches a device may be wiped, or be retired and have its store copied to the other device.
+fn count_runs(voter_count: u8, rule: Rule, run_count: u64) -> RunCounts {
+    let voters = Vec::from_iter(0..voter_count);
+    let model = NegotiationModel { rule, ..NegotiationModel::new(&voters, &voters, 0) };
+    let (voter_count, mut counts) = (voters.len(), RunCounts::default());
+    for seed in 0..run_count {
         let (rng, mut network) = (&mut ChaCha20Rng::seed_from_u64(seed), model.init_states().remove(0));
-        let mut cut_count_at_completion = None;
-        for _ in 0..6 {
-            let indices = &choices[rng.random_range(0..choices.len())];
-            indices.iter().for_each(|&index| network.devices[index].negotiation = Negotiation::default());
-            for _ in 0..rng.random_range(0..8 * indices.len()) {
-                let message = model.run_step(&mut network, indices[rng.random_range(0..indices.len())]);
-                for &receiver in indices {
-                    rng.random_bool(0.8).then(|| network.devices[receiver].receive_message(&message));
+        let mut salts = 2 * voter_count as u8..;
+        for _ in 0..8 {
+            let (index, salt) = (rng.random_range(0..voter_count), salts.next().unwrap());
+            match rng.random_range(0..8) {
+                0 | 1 => network.devices[index].wipe_store(salt),
+                2 => {
+                    network.devices[index].signer.retire_store(&[VoterId(index as u32)]);
+                    network.devices[voter_count + index].signer =
+                        Signer { watermark: Watermark::default(), ..network.devices[index].signer.clone() };
                 }
-                if model.iter_complete_cuts(&network).next().is_some() {
-                    cut_count_at_completion.get_or_insert_with(|| count_vouched_cuts(&network));
+                _ => {}
+            }
+            let lost_count = huddle_ledger::get_max_lost_count(&model.roster).min(rng.random_range(1..=voter_count));
+            let lost = rand::seq::index::sample(rng, voter_count, lost_count).into_vec();
+            let indices =
+                Vec::from_iter((0..voter_count).map(|index| index + voter_count * usize::from(lost.contains(&index))));
+            for &index in &indices {
+                (network.devices[index].negotiation, network.devices[index].confirmed_cut) = Default::default();
+            }
+            for _ in 0..rng.random_range(0..12 * voter_count) {
+                let message = model.run_step(&mut network, indices[rng.random_range(0..voter_count)]);
+                for &receiver in &indices {
+                    rng.random_bool(0.8).then(|| network.devices[receiver].receive_message(&message));
                 }
             }
         }
-        counts.complete_count += usize::from(cut_count_at_completion.is_some());
-        counts.late_cut_count +=
-            usize::from(cut_count_at_completion.is_some_and(|count| count < count_vouched_cuts(&network)));
-        counts.conflict_count += usize::from(model.iter_complete_cuts(&network).count() > 1);
+        let unconfirmed_count = model.count_unconfirmed_cuts(&network);
+        let is_below_threshold = |cut: Cut| {
+            !network.confirmed_cuts.contains(&cut.compute_hash(&GROUP))
+                && 2 * (voter_count - cut.resumes.len()) <= voter_count + (voter_count - 1) / 3
+        };
+        counts.unconfirmed_count += usize::from(model.iter_complete_cuts(&network).any(is_below_threshold));
+        counts.reversal_count += usize::from(unconfirmed_count > 0 && model.iter_complete_cuts(&network).count() > 1);
+        counts.violation_count += usize::from(unconfirmed_count > 1);
     }
     counts
 }
 
 #[test]
-fn old_devices_that_wait_for_a_confirmation_sign_no_other_cut_after_a_renewal() {
-    for voters in [&[0, 1][..], &[0, 1, 2]] {
-        assert!(count_completed_runs(voters, false).late_cut_count > 0, "{voters:?} without confirmations");
-        let counts = count_completed_runs(voters, true);
-        assert!(counts.complete_count > 0 && counts.late_cut_count == 0, "{voters:?}: {counts:?}");
+fn no_two_sets_of_devices_vouch_without_a_confirmation() {
+    for (voter_count, run_count) in [(2, 4000), (3, 4000), (5, 500), (6, 500)] {
+        for rule in [Rule::Unattended, Rule::Confirming] {
+            let counts = count_runs(voter_count, rule, run_count);
+            println!("{voter_count} voters, {rule:?}: {counts:?}");
+            assert!(counts.unconfirmed_count > 0 && counts.violation_count == 0, "{voter_count}, {rule:?}: {counts:?}");
+        }
     }
 }
 
 #[test]
-fn cut_that_an_old_device_signed_earlier_does_not_complete_after_another_renewal() {
-    let counts = count_completed_runs(&[0, 1, 2], true);
-    assert!(counts.complete_count > 0 && counts.conflict_count == 0, "{counts:?}");
+fn two_sets_of_devices_vouch_without_a_confirmation_under_each_weaker_rule() {
+    for (voter_count, rule) in [(2, Rule::AnyIntactVoter), (3, Rule::AnyIntactVoter), (3, Rule::LostStoresFirst)] {
+        let counts = count_runs(voter_count, rule, 4000);
+        println!("{voter_count} voters, {rule:?}: {counts:?}");
+        assert!(counts.violation_count > 0, "{voter_count}, {rule:?}: {counts:?}");
+    }
+}
+
+/// So a truthful confirmation is never reversed there, even if a former device runs again.
+#[test]
+fn both_conflicting_cuts_of_two_voters_need_a_confirmation_unless_the_lower_voter_vouches_unasked() {
+    assert_eq!(count_runs(2, Rule::Confirming, 4000).reversal_count, 0);
+    assert!(count_runs(2, Rule::LowerVoterWins, 4000).reversal_count > 0);
 }
 
 #[test]

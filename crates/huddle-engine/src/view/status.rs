@@ -59,8 +59,7 @@ pub struct Fault {
 pub struct StoreNotice {
     /// `store_unverified` until a quorum has vouched for the store, `renewal_needs_all_voters` if the quorum needs the
     /// store's voter, or `too_few_intact_voters` if no recovery is safe. `store_replaced` if another device of this
-    /// member votes, `upgrade_unconfirmed` until someone has vouched for a store from an earlier release, and
-    /// `device_unconfirmed` until the user has said that no other device has replaced this one.
+    /// member votes, and `device_unconfirmed` while a recovery waits for this device's user to confirm it.
     pub code: String,
     /// The cause and the remedy, for people.
     pub message: String,

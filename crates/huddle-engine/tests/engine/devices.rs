@@ -5,8 +5,8 @@ use std::time::Duration;
 use huddle_engine::{Engine, EntryKind, PageQuery, Phase, Request, SubmissionState};
 use huddle_ledger::verify_proof_file;
 use huddle_settlement::{Terms, settle};
-use huddle_store::{CounterOrder, MemoryDisk, Store, Table};
-use huddle_types::{DirectVerifier, Hash, Invite, RosterPin, VoterId, codec};
+use huddle_store::{MemoryDisk, Store};
+use huddle_types::{DirectVerifier, Invite, RosterPin};
 
 use crate::network::{Disk, Network, derive_key};
 use crate::settlement::verify_file;
@@ -28,6 +28,37 @@ impl Network {
         self.add_device(disk, Engine::open);
         self.devices.extend(later_devices);
         previous
+    }
+
+    /// Runs until device `index` votes. Each user confirms the device when its status asks for that.
+    #[track_caller]
+    pub fn confirm_until_voting(&mut self, index: usize) {
+        let deadline = self.now + Duration::from_secs(60);
+        while self.devices[index].engine.get_phase() != Phase::Voting {
+            assert!(self.now < deadline, "timeout in {:?}", self.devices[index].engine.get_status(self.now));
+            self.run_with_confirmations(STEP, |_, _| true);
+        }
+    }
+
+    /// Like [`Self::run_with_filter`], with users who confirm their devices when the status asks for that.
+    pub fn run_with_confirmations(&mut self, duration: Duration, is_delivered: impl Fn(usize, usize) -> bool) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_with_filter(STEP, &is_delivered);
+            for index in 0..self.devices.len() {
+                if self.get_notice_code(index).as_deref() == Some("device_unconfirmed") {
+                    self.devices[index].engine.confirm_device(self.now).unwrap();
+                }
+            }
+        }
+    }
+
+    /// Moves member `index` to a new device without retiring the old one, and returns the old one's disk once the new one votes.
+    #[track_caller]
+    fn move_member(&mut self, index: usize) -> Disk {
+        let old_device = self.replace_device(index, self.copy_store(index));
+        self.confirm_until_voting(index);
+        old_device
     }
 
     /// Starts device `index` on `store` with its own counter, and returns its disk.
@@ -92,34 +123,6 @@ fn early_backup_of_a_founder_does_not_match_the_counter_of_a_join_on_a_new_devic
         network.restore_store(0, backup.store);
         assert_eq!(network.deposit_alone("second"), SubmissionState::Pending);
     }
-}
-
-/// Returns the founder's store before its first event, and the counter of any new store, as release 0.2.0 wrote them.
-fn copy_with_shared_generation(network: &Network) -> Disk {
-    let generation = u64::from_le_bytes(Hash::compute("huddle/first-generation", &None::<()>).truncate());
-    let disk = network.copy_store(0);
-    let mut store = Store::open_memory(&disk.store).unwrap().with_counter_disk(&disk.counter).unwrap();
-    let signer = (generation, generation, VoterId(0), None::<VoterId>, Vec::<Hash>::new(), None::<()>, false);
-    store.put_row(&Table::new("engine.signer"), &(), &signer);
-    store.delete_row(&Table::<(), ()>::new("engine.signer_extension"), &());
-    store.set_counter(codec::encode(&(generation, None::<u64>, Vec::<()>::new())), CounterOrder::AfterStore);
-    store.commit().unwrap();
-    disk
-}
-
-#[test]
-fn store_with_the_shared_generation_confirms_nothing_until_its_user_confirms_the_upgrade() {
-    let mut network = Network::form_group(1);
-    let disk = copy_with_shared_generation(&network);
-    for id in ["first", "after-restart"] {
-        network.replace_device(0, disk.clone());
-        assert_eq!(network.deposit_alone(id), SubmissionState::Pending);
-        assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"));
-    }
-    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
-    network.replace_device(0, disk);
-    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
 }
 
 #[test]
@@ -187,8 +190,7 @@ fn pay_on_second_device(network: &mut Network, should_retire: bool) -> Disk {
     if should_retire {
         network.devices[0].engine.retire_store(network.now).unwrap();
     }
-    let first_device = network.replace_device(0, network.copy_store(0));
-    network.wait_for_phase(0, Phase::Voting);
+    let first_device = network.move_member(0);
     network.complete_transfer(0, "rent", 1, 40);
     network.replace_device(0, first_device);
     backup
@@ -199,6 +201,7 @@ fn restored_member_refuses_a_renewal_with_an_old_device_that_lacks_what_its_coun
     let mut network = form_idle_group(2);
     let backup = pay_on_second_device(&mut network, false);
     network.restore_store(1, backup.store);
+    network.run_with_confirmations(Duration::from_secs(10), |_, _| true);
     network.assert_stopped();
 }
 
@@ -218,6 +221,15 @@ impl Network {
         self.run_for(Duration::from_secs(30));
         assert_eq!(self.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
         assert_eq!(self.get_notice_code(index).as_deref(), Some("device_unconfirmed"));
+    }
+
+    /// Runs a group of two whose founder has moved, until the founder has both signatures and the other voter only its own.
+    fn complete_renewal_on_founder_only(&mut self) {
+        while self.get_notice_code(1).as_deref() != Some("device_unconfirmed") {
+            self.run_for(STEP);
+        }
+        self.run_with_confirmations(Duration::from_secs(2), |source, _| source == 1);
+        assert_eq!([0, 1].map(|index| self.count_renewals(index)), [1, 0]);
     }
 
     fn put_to_sleep(&mut self, index: usize) {
@@ -243,12 +255,10 @@ fn unretired_device_does_not_vouch_for_a_member_that_restores_on_a_new_device() 
 }
 
 #[test]
-#[should_panic(expected = "bug 103")]
 fn old_devices_of_two_members_that_have_both_moved_do_not_renew() {
     let mut network = form_idle_group(2);
     let old_devices = [0, 1].map(|index| {
-        let old_device = network.replace_device(index, network.copy_store(index));
-        network.wait_for_phase(index, Phase::Voting);
+        let old_device = network.move_member(index);
         network.complete_transfer(index, "on-new-device", 1 - index, 40);
         network.run_for(Duration::from_secs(3));
         (index, old_device)
@@ -256,18 +266,20 @@ fn old_devices_of_two_members_that_have_both_moved_do_not_renew() {
     for (index, disk) in old_devices {
         network.replace_device(index, disk);
     }
-    network.run_for(Duration::from_secs(30));
-    assert_eq!(network.count_renewals(1), 0, "bug 103");
+    network.assert_device_unconfirmed(1);
+    assert_eq!([0, 1].map(|index| network.count_renewals(index)), [0; 2]);
 }
 
 #[test]
-fn old_device_takes_the_vote_back_unasked_after_the_other_voter_has_restarted() {
+fn old_device_takes_the_vote_back_once_the_other_voter_confirms() {
     let mut network = form_idle_group(2);
-    let old_device = network.replace_device(0, network.copy_store(0));
+    let old_device = network.move_member(0);
     network.complete_transfer(0, "on-new-device", 1, 1);
     network.run_for(Duration::from_secs(3));
     network.replace_device(0, old_device);
     network.restart_device(1);
+    network.assert_device_unconfirmed(1);
+    network.devices[1].engine.confirm_device(network.now).unwrap();
     network.complete_transfer(0, "on-old-device", 1, 1);
 }
 
@@ -276,11 +288,7 @@ fn counter_that_has_vouched_for_a_move_does_not_let_the_old_device_vouch_for_its
     let mut network = form_idle_group(2);
     let backup = network.copy_store(1);
     let old_device = network.replace_device(0, network.copy_store(0));
-    while network.get_notice_code(1).is_none() {
-        network.run_for(STEP);
-    }
-    network.run_with_filter(Duration::from_secs(2), |source, _| source == 1);
-    assert_eq!([0, 1].map(|index| network.count_renewals(index)), [1, 0]);
+    network.complete_renewal_on_founder_only();
     network.restore_store(1, backup.store);
     network.replace_device(0, old_device);
     network.assert_device_unconfirmed(0);
@@ -293,7 +301,7 @@ fn pay_while_first_device_runs(is_suspended: bool) -> Network {
     let second_index = network.add_second_device(0, network.copy_store(0));
     let request = Request::Transfer { payee: derive_key(1).get_public_key(), amount: 40, reference: String::new() };
     let id = network.devices[second_index].engine.submit(network.now, "rent".parse().unwrap(), request).unwrap().id;
-    network.run_with_filter(Duration::from_secs(20), |source, destination| source.min(destination) > 0);
+    network.run_with_confirmations(Duration::from_secs(20), |source, destination| source.min(destination) > 0);
     assert_eq!(network.devices.pop().unwrap().engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
     if is_suspended {
         network.devices[0].engine.handle_suspend(network.now);
@@ -308,11 +316,8 @@ fn device_that_was_suspended_while_its_replacement_ran_does_not_vouch() {
 }
 
 #[test]
-#[should_panic(expected = "bug 103")]
 fn device_that_ran_out_of_range_while_its_replacement_ran_does_not_vouch() {
-    let mut network = pay_while_first_device_runs(false);
-    network.run_for(Duration::from_secs(30));
-    assert_eq!(network.count_renewals(0), 0, "bug 103");
+    pay_while_first_device_runs(false).assert_device_unconfirmed(0);
 }
 
 /// Returns a group of two whose second voter has not heard of its admission.
@@ -325,16 +330,14 @@ fn form_group_with_isolated_newcomer() -> Network {
 }
 
 #[test]
-#[should_panic(expected = "bug 103")]
 fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replacement_ran() {
     let mut network = form_group_with_isolated_newcomer();
     let backup = network.copy_store(0);
-    let old_device = network.replace_device(1, network.copy_store(1));
+    let old_device = network.move_member(1);
     network.complete_transfer(0, "rent", 1, 40);
     network.replace_device(0, backup);
     network.replace_device(1, old_device);
-    network.run_for(Duration::from_secs(30));
-    assert_eq!(network.count_renewals(1), 0, "bug 103");
+    network.assert_device_unconfirmed(1);
 }
 
 /// Returns three voters, of which the last has moved. Only the founder has heard every endorsement, and has signed.
@@ -352,7 +355,7 @@ fn sign_cut_on_founder_only() -> Network {
 fn old_device_does_not_complete_its_signed_cut_after_another_renewal() {
     let mut network = sign_cut_on_founder_only();
     let backups = [1, 2].map(|index| (index, network.copy_store(index)));
-    let old_device = network.replace_device(0, network.copy_store(0));
+    let old_device = network.move_member(0);
     network.complete_transfer(0, "rent", 1, 40);
     for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
         network.replace_device(index, disk);
@@ -390,17 +393,95 @@ fn interrupted_signer_completes_its_cut_unasked_unless_another_intact_voter_has_
 }
 
 #[test]
-fn one_running_or_confirmed_voter_lets_the_restarted_ones_vouch_for_a_move() {
+fn two_of_three_voters_vouch_unasked_for_a_move_whether_or_not_they_have_restarted() {
     for restarted_count in [1, 2] {
         let mut network = form_idle_group(3);
         network.replace_device(2, network.copy_store(2));
         (0..restarted_count).for_each(|index| network.restart_device(index));
-        if restarted_count == 2 {
-            network.assert_device_unconfirmed(1);
-            network.devices[1].engine.confirm_device(network.now).unwrap();
-        }
         network.complete_transfer(2, "second", 0, 1);
     }
+}
+
+#[test]
+fn old_device_does_not_vouch_for_backups_on_new_devices_after_the_other_voters_vouched_for_its_move() {
+    for member_count in [3, 6] {
+        let mut network = form_idle_group(member_count);
+        let moved_count = member_count / 3;
+        let backups = Vec::from_iter(
+            (member_count - moved_count - 1..member_count).map(|index| (index, network.copy_store(index))),
+        );
+        let old_devices = Vec::from_iter(
+            (0..moved_count).map(|index| (index, network.replace_device(index, network.copy_store(index)))),
+        );
+        let bystander = (member_count == 6).then(|| network.devices[2].disk.create_copy());
+        network.complete_transfer(0, "rent", 1, 40);
+        // Of six voters, one may be dishonest and vouch twice.
+        for (index, disk) in backups.into_iter().chain(old_devices).chain(bystander.map(|disk| (2, disk))) {
+            network.replace_device(index, disk);
+        }
+        network.assert_device_unconfirmed(0);
+    }
+}
+
+#[test]
+fn renewal_below_the_threshold_waits_for_each_intact_voter_and_names_those_that_must_confirm() {
+    for (member_count, intact_count) in [(2, 1), (3, 1), (5, 3), (6, 3)] {
+        let mut network = form_idle_group(member_count);
+        (intact_count..member_count).for_each(|index| _ = network.replace_device(index, network.copy_store(index)));
+        for index in 0..intact_count {
+            network.assert_device_unconfirmed(index);
+            let notice = network.devices[member_count - 1].engine.get_status(network.now).store_notice.unwrap();
+            assert_eq!(notice.code, "renewal_needs_all_voters");
+            let (names, _) = notice.message.split_once("every voter.").unwrap().1.split_once("must run").unwrap();
+            let listed = Vec::from_iter((0..member_count).filter(|id| names.contains(&format!("(account {id})"))));
+            assert_eq!(listed, Vec::from_iter(index..intact_count), "{}", notice.message);
+            network.devices[index].engine.confirm_device(network.now).unwrap();
+        }
+        network.complete_transfer(member_count - 1, "second", 0, 1);
+    }
+}
+
+#[test]
+fn one_lost_voter_on_its_own_device_lets_the_others_move_unasked() {
+    for (member_count, intact_count) in [(3, 1), (5, 3), (6, 3)] {
+        let mut network = form_idle_group(member_count);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        (intact_count + 1..member_count).for_each(|index| _ = network.replace_device(index, network.copy_store(index)));
+        // The counter keeps the claim through any number of empty stores.
+        for _ in 0..3 {
+            network.wipe_store(intact_count, &invite);
+            network.run_for(Duration::from_secs(1));
+        }
+        network.complete_transfer(member_count - 1, "second", 0, 1);
+    }
+}
+
+#[test]
+fn either_of_two_voters_moves_unasked_after_retirement_any_number_of_times() {
+    let mut network = form_idle_group(2);
+    for (number, index) in [0, 1, 1, 0, 0, 1].into_iter().enumerate() {
+        network.devices[index].engine.retire_store(network.now).unwrap();
+        network.replace_device(index, network.copy_store(index));
+        let start_time = network.now;
+        network.complete_transfer(index, &number.to_string(), 1 - index, 1);
+        assert!(network.now - start_time < Duration::from_secs(5), "move {number}");
+        network.wait_for_phase(index, Phase::Voting);
+    }
+}
+
+#[test]
+fn copies_of_a_retired_store_do_not_support_the_renewals_of_two_other_voters() {
+    let mut network = form_idle_group(3);
+    network.devices[2].engine.retire_store(network.now).unwrap();
+    let backups = [1, 2].map(|index| (index, network.copy_store(index)));
+    let old_device = network.replace_device(0, network.copy_store(0));
+    network.replace_device(2, network.copy_store(2));
+    network.assert_device_unconfirmed(1);
+    network.confirm_until_voting(0);
+    for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
+        network.replace_device(index, disk);
+    }
+    network.assert_device_unconfirmed(0);
 }
 
 #[test]
@@ -452,7 +533,7 @@ fn restarted_voter_vouches_unasked_for_a_wipe_on_a_device_that_has_signed_no_eve
 fn counter_without_an_event_does_not_let_the_old_device_vouch_for_a_later_voter_id() {
     let mut network = form_group_without_newcomer_event();
     let invite = network.devices[0].engine.create_invite(network.now).unwrap();
-    let newcomer_device = network.replace_device(1, network.copy_store(1));
+    let newcomer_device = network.move_member(1);
     network.complete_transfer(1, "after-move", 0, 1);
     network.run_for(Duration::from_secs(3));
     pay_on_second_device(&mut network, false);
@@ -461,85 +542,12 @@ fn counter_without_an_event_does_not_let_the_old_device_vouch_for_a_later_voter_
     network.assert_device_unconfirmed(0);
 }
 
-/// Without the retirement, only the user can tell that case from a plain move of the second member.
-#[test]
-fn unretired_device_and_a_backup_on_a_new_device_hold_the_same_bytes_as_after_a_plain_move() {
-    let [plain_move, after_payment] = [false, true].map(|has_payment| {
-        let mut network = form_idle_group(2);
-        let disks = [network.devices[0].disk.clone(), network.copy_store(1)];
-        if has_payment {
-            network.replace_device(0, network.copy_store(0));
-            network.complete_transfer(0, "rent", 1, 40);
-        }
-        drop(network);
-        disks.map(|disk| disk.to_bytes())
-    });
-    assert!(plain_move == after_payment);
-}
-
-impl Disk {
-    fn to_bytes(&self) -> [Vec<u8>; 2] {
-        [self.store.to_bytes(), self.counter.to_bytes()]
-    }
-}
-
-#[test]
-fn running_device_and_a_backup_hold_the_same_bytes_whether_or_not_a_replacement_paid_out_of_range() {
-    let [plain_move, after_payment] = [false, true].map(|has_payment| {
-        let mut network = form_idle_group(2);
-        let backup = network.copy_store(1);
-        let mut remote = Network { now: network.now, devices: Vec::new() };
-        remote.add_device(network.copy_store(0), Engine::open);
-        remote.devices.extend(network.devices.pop());
-        if has_payment {
-            remote.complete_transfer(0, "rent", 1, 40);
-        }
-        network.run_for(Duration::from_secs(20));
-        network.add_device(backup, Engine::open);
-        network.run_for(Duration::from_secs(1));
-        [0, 1].map(|index| network.devices[index].disk.to_bytes())
-    });
-    assert!(plain_move == after_payment);
-}
-
-#[test]
-fn stopped_newcomer_and_a_backup_hold_the_same_bytes_whether_or_not_its_replacement_was_paid() {
-    let [plain_move, after_payment] = [false, true].map(|has_payment| {
-        let mut network = form_group_with_isolated_newcomer();
-        let disks = [network.copy_store(0), network.devices[1].disk.clone()];
-        if has_payment {
-            network.replace_device(1, network.copy_store(1));
-            network.complete_transfer(0, "rent", 1, 40);
-        }
-        drop(network);
-        disks.map(|disk| disk.to_bytes())
-    });
-    assert!(plain_move == after_payment);
-}
-
-#[test]
-fn two_old_devices_hold_the_same_bytes_whether_one_member_or_both_have_moved() {
-    let [one_move, two_moves] = [false, true].map(|has_second_move| {
-        let mut network = form_idle_group(2);
-        let old_device = network.replace_device(0, network.copy_store(0));
-        network.complete_transfer(0, "on-new-device", 1, 1);
-        let disks = [old_device, network.devices[1].disk.clone()];
-        if has_second_move {
-            network.replace_device(1, network.copy_store(1));
-            network.complete_transfer(1, "rent", 0, 40);
-        }
-        drop(network);
-        disks.map(|disk| disk.to_bytes())
-    });
-    assert!(one_move == two_moves);
-}
-
 /// Returns a group whose founder has wrongly confirmed its old device, and a device that holds the reversed payment: that
 /// of a later member if `has_newcomer`, or else the founder's other one.
 fn reverse_payment(member_count: usize, has_newcomer: bool) -> (Network, Disk) {
     let mut network = form_idle_group(member_count);
     let backups = Vec::from_iter((1..member_count).map(|index| (index, network.copy_store(index))));
-    let old_device = network.replace_device(0, network.copy_store(0));
+    let old_device = network.move_member(0);
     network.complete_transfer(0, "rent", 1, 40);
     let newcomer = has_newcomer.then(|| {
         network.add_member();
@@ -581,20 +589,17 @@ fn old_device_that_signs_the_renewal_of_its_replacement_does_not_take_the_new_id
     for outage_step_count in (0..100).step_by(5) {
         let mut network = form_idle_group(2);
         let old_device = network.replace_device(0, network.copy_store(0));
-        while network.get_notice_code(1).is_none() {
-            network.run_for(STEP);
-        }
-        network.run_with_filter(Duration::from_secs(2), |source, _| source == 1);
-        assert_eq!([0, 1].map(|index| network.count_renewals(index)), [1, 0]);
+        network.complete_renewal_on_founder_only();
 
         let new_device = network.replace_device(0, old_device);
         network.run_for(STEP * outage_step_count);
         network.run_with_filter(Duration::from_secs(1), |source, _| source == 0);
         network.replace_device(1, network.devices[1].disk.clone());
-        network.wait_for_phase(0, Phase::Voting);
+        network.confirm_until_voting(0);
         network.complete_transfer(0, "on-old-device", 1, 1);
 
         network.replace_device(0, new_device);
+        network.confirm_until_voting(0);
         network.complete_transfer(0, "on-new-device", 1, 1);
         assert_eq!(network.devices[1].engine.list_fork_proofs().len(), 0);
         assert!(!network.devices[0].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
@@ -629,8 +634,7 @@ fn old_device_that_signed_that_renewal_does_not_take_the_new_id_from_a_later_che
 fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops() {
     for member_count in [2, 3, 4, 5] {
         let (mut network, index) = (form_idle_group(member_count), member_count - 1);
-        let old_device = network.replace_device(index, network.copy_store(index));
-        network.wait_for_phase(index, Phase::Voting);
+        let old_device = network.move_member(index);
         network.run_for(Duration::from_secs(3));
         let expected_epoch = network.devices[0].engine.get_status(network.now).epoch;
         let old_index = network.add_second_device(index, old_device);
@@ -641,6 +645,10 @@ fn old_device_follows_while_its_replacement_votes_and_takes_over_when_that_stops
         assert_eq!(network.devices[0].engine.get_status(network.now).epoch, expected_epoch);
 
         network.devices.remove(index);
+        if member_count == 2 {
+            network.submit_transfer(0, "after-stop-0", 1, 1);
+            network.confirm_until_voting(index);
+        }
         // Silence is measured in blocks.
         for number in 0..5 {
             network.complete_transfer(0, &format!("after-stop-{number}"), 1, 1);
@@ -702,7 +710,7 @@ fn store_loss_at_any_time_of_a_leave_ends_in_a_recovery_or_its_refusal() {
         network.devices[1].engine.leave(network.now).unwrap();
         network.run_for(STEP * step_count);
         network.replace_device(0, network.copy_store(0));
-        network.run_for(Duration::from_secs(20));
+        network.run_with_confirmations(Duration::from_secs(20), |_, _| true);
         let status = network.devices[0].engine.get_status(network.now);
         if status.phase != Phase::Voting {
             let notice = status.store_notice.unwrap();
@@ -779,26 +787,6 @@ fn wiped_member_does_not_sign_under_its_former_id_on_the_branch_of_a_dishonest_i
 }
 
 #[test]
-fn only_voter_with_a_store_of_version_2_confirms_nothing_until_its_user_confirms_the_upgrade() {
-    let mut network = Network::form_group(1);
-    network.deposit_alone("first");
-    let disk = network.copy_store(0);
-    let mut store = Store::open_memory(&disk.store).unwrap();
-    store.delete_row(&Table::<(), ()>::new("engine.signer"), &());
-    store.commit().unwrap();
-    drop(store);
-    for id in ["second", "after-restart"] {
-        network.replace_device(0, disk.clone());
-        assert_eq!(network.deposit_alone(id), SubmissionState::Pending);
-        assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"));
-    }
-    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-    assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
-    network.replace_device(0, disk);
-    assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
-}
-
-#[test]
 fn renewal_with_an_unordered_fork_is_refused_and_says_so() {
     let mut network = form_idle_group(5);
     let clone_index = network.add_second_device(2, network.devices[2].disk.create_copy());
@@ -821,6 +809,7 @@ fn moved_voter_serves_the_checkpoint_that_admitted_a_newcomer() {
     assert_eq!(network.devices[0].engine.get_status(network.now).voter_count, 2);
     network.replace_device(0, network.copy_store(0));
     network.replace_device(1, network.devices[1].disk.clone());
+    network.confirm_until_voting(0);
     network.complete_transfer(0, "first", 1, 1);
 }
 
@@ -860,8 +849,7 @@ fn backup_from_between_a_leave_and_a_rejoin_returns_to_the_roster() {
 /// Moves the last member to a new device, runs both devices for `overlap_s`, and idles for 25 s without the new one.
 fn return_to_old_device(member_count: usize, overlap_s: u64) -> Network {
     let (mut network, index) = (form_idle_group(member_count), member_count - 1);
-    let old_device = network.replace_device(index, network.copy_store(index));
-    network.wait_for_phase(index, Phase::Voting);
+    let old_device = network.move_member(index);
     network.complete_transfer(index, "on-new-device", 0, 1);
     network.add_second_device(index, old_device);
     network.run_for(Duration::from_secs(overlap_s / 2));
@@ -870,7 +858,11 @@ fn return_to_old_device(member_count: usize, overlap_s: u64) -> Network {
     network.run_for(Duration::from_secs(overlap_s / 2));
     assert_eq!(count_events(&network), expected_count, "two running devices keep {member_count} voters awake");
     network.devices.remove(index);
-    network.run_for(Duration::from_secs(25));
+    // Only a group of two asks for a confirmation.
+    match member_count {
+        2 => network.run_with_confirmations(Duration::from_secs(25), |_, _| true),
+        _ => network.run_for(Duration::from_secs(25)),
+    }
     network
 }
 
@@ -891,56 +883,6 @@ fn running_old_device_takes_over_when_its_replacement_stops_in_an_idle_group() {
     for member_count in 2..=5 {
         let network = return_to_old_device(member_count, 40);
         assert_eq!(network.devices[member_count - 1].engine.get_phase(), Phase::Voting, "{member_count} voters");
-    }
-}
-
-/// Returns a copy of the founder's store without the signer's row, which format version 2 lacks.
-fn copy_as_version_2(network: &Network) -> MemoryDisk {
-    let disk = network.copy_store(0).store;
-    let mut store = Store::open_memory(&disk).unwrap();
-    store.delete_row(&Table::<(), ()>::new("engine.signer"), &());
-    store.commit().unwrap();
-    disk
-}
-
-#[test]
-fn unconfirmed_store_and_its_copy_on_another_device_do_not_share_the_id_of_one_resume() {
-    let mut network = form_idle_group(5);
-    network.devices[0].engine.sleep(network.now).unwrap();
-    network.wait_for_phase(0, Phase::Asleep);
-    network.run_for(Duration::from_secs(3));
-    network.replace_device(0, copy_as_version_2(&network).into());
-    network.wait_until(0, |engine| engine.get_metrics().counters.contains_key("engine_sent_carry_requests"));
-    let copy = network.copy_store(0);
-    network.wait_for_phase(0, Phase::Voting);
-    network.complete_transfer(0, "on-first-device", 1, 1);
-    network.replace_device(0, copy);
-    assert!(network.devices[0].engine.get_metrics().counters.contains_key("engine_abandoned_voter_ids"));
-    network.complete_transfer(0, "on-second-device", 1, 1);
-    assert_eq!(network.devices[1].engine.list_fork_proofs().len(), 0);
-}
-
-#[test]
-fn only_the_first_confirmed_store_of_version_2_votes_whichever_was_opened_first() {
-    for opened_indices in [&[1, 0][..], &[0, 1, 0], &[1, 0, 1, 1, 0]] {
-        let mut network = Network::form_group(1);
-        network.deposit_alone("first");
-        let stores = [copy_as_version_2(&network), copy_as_version_2(&network)];
-        let (unopened_backup, counter) = (copy_as_version_2(&network), MemoryDisk::new());
-        for &index in opened_indices {
-            network.replace_device(0, Disk { store: stores[index].clone(), counter: counter.clone() });
-            network.run_for(Duration::from_secs(10));
-            assert_eq!(network.get_notice_code(0).as_deref(), Some("upgrade_unconfirmed"), "{opened_indices:?}");
-        }
-        network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-        assert_eq!(network.deposit_alone("second"), SubmissionState::Applied);
-        for backup in [stores[1].clone(), unopened_backup] {
-            network.restore_store(0, backup);
-            network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-            assert_eq!(network.deposit_alone("on-backup"), SubmissionState::Pending);
-        }
-        network.restore_store(0, stores[0].clone());
-        assert_eq!(network.deposit_alone("third"), SubmissionState::Applied);
     }
 }
 
@@ -990,21 +932,6 @@ fn only_voter_that_restarts_after_a_sleep_resumes_before_it_orders_a_join() {
     let kinds = network.devices[0].engine.read_log(query).unwrap().entries.into_iter().map(|entry| entry.kind);
     let expected = [EntryKind::Deposit, EntryKind::Funded, EntryKind::Suspend, EntryKind::Resume];
     assert_eq!(Vec::from_iter(kinds.take(expected.len())), expected);
-}
-
-#[test]
-fn suspended_store_of_version_2_keeps_its_vote_after_its_copy_was_opened() {
-    let mut network = Network::form_group(1);
-    network.deposit_alone("before-sleep");
-    network.devices[0].engine.sleep(network.now).unwrap();
-    network.run_for(Duration::from_secs(6));
-    let counter = MemoryDisk::new();
-    for store in [copy_as_version_2(&network), copy_as_version_2(&network)] {
-        network.replace_device(0, Disk { store, counter: counter.clone() });
-        network.run_for(Duration::from_secs(2));
-    }
-    network.devices[0].engine.confirm_upgrade(network.now).unwrap();
-    assert_eq!(network.deposit_alone("first"), SubmissionState::Applied);
 }
 
 #[test]

@@ -196,7 +196,7 @@ fn replaced_device_that_was_out_of_range_learns_of_the_dissolution() {
     for member_count in [2, 4, 7] {
         let (mut network, member, old_device) = (Network::form_group(member_count), member_count - 1, member_count);
         let old_disk = network.replace_device(member, network.devices[member].disk.store.create_copy().into());
-        network.wait_for_phase(member, Phase::Voting);
+        network.confirm_until_voting(member);
         network.run_for(Duration::from_secs(3));
         let new_device = network.devices.pop().unwrap();
         network.add_device(old_disk, Engine::open);

@@ -61,7 +61,8 @@ fn create_group_with_lost_records() -> Network {
     restore_backup(&mut network, 1, &backups[1]);
     network.complete_transfer(1, "restored", 0, 1);
     restore_backup(&mut network, 0, &backups[0]);
-    network.run_for(Duration::from_secs(300));
+    // Device 0 has lost its store before it learned its renewed id, so its counter cannot vouch under that id.
+    network.run_with_confirmations(Duration::from_secs(300), |_, _| true);
     assert!(network.devices[..2].iter().all(|device| device.engine.find_log_gap().is_some()));
     network
 }

@@ -7,16 +7,14 @@ use crate::error::Result;
 
 impl Node {
     /// Confirms that the data directory from an earlier release is the latest copy and not a backup. That makes its
-    /// tickets spendable, and lets its unconfirmed stores vote. Confirming a backup can reverse payments.
+    /// tickets spendable. Confirming a backup can spend a ticket twice.
     pub fn confirm_upgrade(&self) -> Result<()> {
-        for group in self.list_groups().into_iter().filter(|group| group.get_status().is_ok()) {
-            group.update(Engine::confirm_upgrade)?;
-        }
         self.device.context.tickets.confirm_upgrade()
     }
 
-    /// Confirms that this member has used the groups that show `device_unconfirmed` on no other device since they last ran
-    /// on this one. It has no effect on other groups. Confirming a replaced device can reverse payments.
+    /// Confirms, in the groups that show `device_unconfirmed`, that this member has used them on no other device since they
+    /// last worked on this one, and that the lost voters' former devices will never run them again. It has no effect on
+    /// other groups. A false confirmation can reverse payments.
     pub fn confirm_device(&self) -> Result<()> {
         for group in self.list_groups() {
             let _is_open = self.lock_open_node(group.get_id())?;

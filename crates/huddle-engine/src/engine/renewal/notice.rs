@@ -1,4 +1,4 @@
-//! Tells clients what a lost, restored or unconfirmed store makes the node or its group wait for.
+//! Tells clients what a lost or restored store makes the node or its group wait for.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use huddle_types::PublicKey;
 
 use crate::StoreNotice;
 use crate::engine::Engine;
-use crate::signer::negotiation::{Need, Stage, is_from_known_device};
+use crate::signer::negotiation::{Need, UserConfirmation};
 
 const REMEDY: &str = "Unless members with a later roster come into range, or an only voter restarts with its original \
                       state directory, export a statement and open a new group.";
@@ -38,6 +38,8 @@ impl Engine {
         let lost_sole_voter = self.find_lost_sole_voter();
         let lost_names = list_names(&|key| lost.contains_key(key) || Some(*key) == lost_sole_voter);
         let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
+        let is_unconfirmed =
+            |key: &PublicKey| states.get(key).is_some_and(|state| state.confirmation == UserConfirmation::Awaited);
         let cause = match lost_names.is_empty() {
             true => "A recovery from lost stores has started.".to_owned(),
             false => format!("The stores of {lost_names} were lost or restored."),
@@ -55,34 +57,29 @@ impl Engine {
                 let finding = format!("{refusing_names} found that a recovery could reverse final entries{own_reason}");
                 ("too_few_intact_voters", format!("{cause} {finding}. {REMEDY}"))
             }
-            _ if self.signer.is_unconfirmed() && self.creator.voter.is_some() => (
-                "upgrade_unconfirmed",
-                "An earlier release wrote this store, and it cannot be told from a backup. It has no vote until the other \
-                 voters have checked it. If they cannot, and it is this member's latest copy, run `huddle confirm-upgrade`."
-                    .to_owned(),
-            ),
-            Need::Renewal if self.renewal.unconfirmed_cut.is_some() => (
-                "device_unconfirmed",
-                format!(
-                    "{cause} This device was stopped meanwhile, so it cannot tell whether another one has replaced it. If this \
-                     member has not used the group on another device since, run `huddle confirm-device`. Otherwise start \
-                     that device: a recovery from this one can reverse final payments."
-                ),
-            ),
+            Need::Renewal if self.renewal.unconfirmed_cut.is_some() => {
+                let others = list_names(&|key| *key != self.key && is_unconfirmed(key));
+                let ending = if others.is_empty() { others } else { format!(" {others} must confirm too.") };
+                let message = format!(
+                    "{cause} The devices here cannot exclude that other ones have continued the group. To recover, run \
+                     `huddle confirm-device`. That states that you have used the group on no other device since it last \
+                     worked on this one, and that the former devices of {lost_names} will never run it again. If either is \
+                     false, start those devices instead: the recovery could reverse final payments.{ending}"
+                );
+                ("device_unconfirmed", message)
+            }
             Need::Renewal => {
-                let missing = list_names(&|key| *key != self.key && !states.contains_key(key));
-                let get_cut_hash = |key: &PublicKey| Some(states.get(key)?.endorsement?.0);
-                let is_unsigned = |key: &PublicKey| {
-                    let has_other_cut = get_cut_hash(key) != get_cut_hash(&self.key);
-                    states.get(key).is_some_and(|state| state.stage != Stage::Signed || has_other_cut)
-                };
-                let unsigned = list_names(&|key| *key != self.key && !lost.contains_key(key) && is_unsigned(key));
+                let (missing, unconfirmed) =
+                    (list_names(&|key| *key != self.key && !states.contains_key(key)), list_names(&is_unconfirmed));
                 let ending = if !missing.is_empty() {
                     format!("Missing: {missing}")
-                } else if unsigned.is_empty() || lost.values().all(is_from_known_device) {
-                    "All have answered".into()
+                } else if !unconfirmed.is_empty() {
+                    format!(
+                        "{unconfirmed} must run `huddle confirm-device`. That states that they have used the group on no \
+                         other device, and that the former devices of {lost_names} will never run it again"
+                    )
                 } else {
-                    format!("The devices of {unsigned} have not signed, and may be asking for `huddle confirm-device`")
+                    "All have answered".into()
                 };
                 ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
             }
