@@ -133,7 +133,7 @@ impl Engine {
             self.replication.reset_handover();
             self.skip_buffered_datagrams();
             self.start_recovery();
-        } else if self.is_radio_on() {
+        } else if self.is_radio_on() && !self.dormancy.is_dormant() {
             self.schedule_beacon_reply();
             if self.ledger.is_closed() {
                 self.replication.reset_handover();

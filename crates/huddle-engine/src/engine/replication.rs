@@ -32,10 +32,26 @@ macro_rules! build_context {
 
 impl Engine {
     /// Returns whether this device no longer takes part in its group, and a member may lack a record or certificate that
-    /// only this device holds. [`Self::wake`] in range of the members asks them to confirm their copies again.
+    /// only this device holds.
     pub fn has_unconfirmed_copy(&self) -> bool {
         let has_stopped = self.has_ended() || self.lifecycle.phase == Phase::Archived;
         has_stopped && self.replication.has_unconfirmed_copy(&self.build_replication_context())
+    }
+
+    /// Asks the members in range to confirm the copy of a device that has left or whose group has closed, unless it is
+    /// confirmed or the device is asking already.
+    pub fn request_confirmations(&mut self, now: Instant) {
+        self.begin_call(now);
+        if matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved) && !self.replication.is_handover_running() {
+            self.replication.reset_handover();
+            self.advance_replication();
+        }
+    }
+
+    /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
+    /// a [`Notification::StatusChanged`] follows each change.
+    pub fn awaits_confirmations(&self) -> bool {
+        self.is_radio_on() && self.replication.awaits_first_replies()
     }
 
     /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.

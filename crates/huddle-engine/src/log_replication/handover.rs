@@ -21,12 +21,16 @@ const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Durat
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// It also ends if voters in range ignore its first queries, because they are all leaving too.
 const MAX_IGNORED_COUNT: u32 = 12;
+/// Members in range have confirmed what they hold by this time after the start of an attempt.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// About this many members reply to one salted query.
 const RESPONDER_COUNT: usize = 8;
 
 struct Attempt {
     /// `None` if the group was closed at the start.
     salt: Option<Salt>,
+    /// Present until [`REPLY_TIMEOUT`] has passed.
+    reply_deadline: Option<Instant>,
     queried_at: Instant,
     interval: Duration,
     /// The sum of the intervals since the last new confirmation, which excludes pauses of this process.
@@ -75,6 +79,7 @@ impl LogReplication {
             let interval = if context.ledger.is_closed() { QUERY_INTERVALS.0 } else { Duration::ZERO };
             self.handover.attempt = Some(Attempt {
                 salt: (!context.ledger.is_closed()).then(|| rng.random()),
+                reply_deadline: Some(context.now + REPLY_TIMEOUT),
                 queried_at: context.now,
                 interval,
                 idle_duration: Duration::ZERO,
@@ -100,6 +105,11 @@ impl LogReplication {
         self.handover.attempt.is_some()
     }
 
+    /// Returns whether an attempt has started so recently that members in range may not have replied yet.
+    pub fn awaits_first_replies(&self) -> bool {
+        self.handover.attempt.as_ref().is_some_and(|attempt| attempt.reply_deadline.is_some())
+    }
+
     fn finish_attempt(&mut self) {
         self.handover.attempt = None;
         self.confirmations.set_handover_due(false);
@@ -121,6 +131,9 @@ impl LogReplication {
         let attempt = self.handover.attempt.as_mut()?;
         if context.now < attempt.queried_at + attempt.interval {
             return Some(attempt.queried_at + attempt.interval);
+        }
+        if attempt.reply_deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            self.outputs.push_back(Output::Changed);
         }
         if attempt.idle_duration >= PROGRESS_TIMEOUT || attempt.ignored_count >= Some(MAX_IGNORED_COUNT) {
             self.finish_attempt();

@@ -1,5 +1,7 @@
 //! A member returns or joins at a position where only customers are in range.
 
+mod dormancy;
+
 use super::*;
 
 /// Short enough that the group never looks idle, which would end a returning voter's wait.
