@@ -56,11 +56,12 @@ def check_settlements(model: Model) -> Iterator[str]:
     for record in model.get_records("settle", "settle_without_staff"):
         outcome = (
             record.response["exit_status"],
-            [group["reason"] for group in record.response.get("withheld_groups", [])],
+            record.response.get("withheld_groups"),
+            len(record.response.get("stale_sources", [])),
             len(record.response.get("missing_vendors", [])),
             record.response.get("refused_files"),
         )
-        if outcome != ((0, [], 0, []) if record.operation == "settle" else (3, ["only_customer_files"], 1, [])):
+        if outcome != ((0, [], 0, 0, []) if record.operation == "settle" else (3, [], 1, 1, [])):
             yield f"{record.operation} failed with {record.response}"
             continue
         min_length = len(model.log)

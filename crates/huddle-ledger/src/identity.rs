@@ -84,6 +84,10 @@ impl IdentityProof {
         }
     }
 
+    pub fn shows_whole_account(&self) -> bool {
+        matches!(self.subject, Subject::Archived(_))
+    }
+
     pub fn verify(&self, identity_root: &Hash) -> bool {
         let is_included = |leaf| merkle::verify_proof(&self.proof, leaf, self.index, self.leaf_count, identity_root);
         self.subject.compute_leaf().is_some_and(is_included)

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
-use crate::statement::ProvenRecord;
 use crate::{
     AuditError, ChainError, HistoryConflict, Identity, KnownStalls, LogConflict, Receipt, SnapshotError, Statement,
     VerifiedStatement,
@@ -45,13 +44,11 @@ pub enum Proof<S = Statement> {
 /// A proof that passed [`verify_proof_file`]. `Display` states in one line what it shows.
 pub type VerifiedProof = Proof<VerifiedStatement>;
 
+/// Other fields are ignored, such as the `member_payments` of release 0.4.
 #[derive(Serialize, Deserialize)]
 struct Envelope<P> {
     version: u32,
     proof: P,
-    /// See [`Statement::with_member_payments`].
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    member_payments: Vec<ProvenRecord>,
     /// See [`mark_ticket_evidence`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_ticket_evidence: bool,
@@ -97,18 +94,9 @@ pub enum ProofError {
 impl Proof {
     /// Returns the content of the proof's file.
     pub fn to_json(&self) -> String {
-        let (member_payments, known_stalls) = match self {
-            Self::Statement(statement) => (statement.member_payments.clone(), statement.known_stalls.clone()),
-            _ => (Vec::new(), None),
-        };
-        serde_json::to_string(&Envelope {
-            version: VERSION,
-            proof: self,
-            member_payments,
-            is_ticket_evidence: false,
-            known_stalls,
-        })
-        .expect("every map key is a number")
+        let known_stalls = if let Self::Statement(statement) = self { statement.known_stalls.clone() } else { None };
+        serde_json::to_string(&Envelope { version: VERSION, proof: self, is_ticket_evidence: false, known_stalls })
+            .expect("every map key is a number")
     }
 }
 
@@ -117,39 +105,6 @@ impl Proof {
 pub fn mark_ticket_evidence(file: &str) -> Option<String> {
     let envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
     serde_json::to_string(&Envelope { is_ticket_evidence: true, ..envelope }).ok()
-}
-
-fn count_json_bytes(value: &impl Serialize) -> u64 {
-    serde_json::to_vec(value).expect("every map key is a number").len() as u64
-}
-
-impl Statement {
-    /// Like [`Self::with_member_payments`], with the longest prefix of `payments` that keeps the file within
-    /// [`MAX_FILE_BYTES`]. That also bounds their verification, which hashes each record and each path once.
-    pub fn fill_member_payments<E>(self, payments: impl Iterator<Item = Result<ProvenRecord, E>>) -> Result<Self, E> {
-        let (mut included, mut file_bytes) = (Vec::new(), 0);
-        for payment in payments {
-            let payment = payment?;
-            file_bytes += if included.is_empty() {
-                let proof = Proof::Statement(Box::new(&self));
-                let member_payments = vec![payment.clone()];
-                count_json_bytes(&Envelope {
-                    version: VERSION,
-                    proof,
-                    member_payments,
-                    is_ticket_evidence: false,
-                    known_stalls: self.known_stalls.clone(),
-                })
-            } else {
-                ",".len() as u64 + count_json_bytes(&payment)
-            };
-            if file_bytes > MAX_FILE_BYTES {
-                break;
-            }
-            included.push(payment);
-        }
-        Ok(self.with_member_payments(included))
-    }
 }
 
 /// Parses and verifies a proof file of any kind, with no node and no group state.
@@ -182,7 +137,7 @@ fn verify_content(
         Proof::Statement(mut statement) => {
             statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
             statement.known_stalls = envelope.known_stalls;
-            Proof::Statement(Box::new(statement.with_member_payments(envelope.member_payments).verify(verifier)?))
+            Proof::Statement(Box::new(statement.verify(verifier)?))
         }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
         _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
@@ -287,37 +242,5 @@ impl fmt::Display for VerifiedProof {
         };
         let groups: Vec<_> = self.list_groups().iter().map(|group| format!("group {group}")).collect();
         write!(formatter, "{kind} in {}: {claim}", groups.join(" and "))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use huddle_types::{AccountId, DirectVerifier, Genesis, Operation, Transfer, TransferDetails};
-
-    use super::*;
-    use crate::tail::{REPLAY_TIMEOUT, read_thread_cpu_time};
-    use crate::testing::{FOUNDER, TestGroup, create_genesis};
-
-    #[test]
-    fn member_payments_fill_the_largest_file_and_verify_within_the_replay_timeout() {
-        let mut group = TestGroup::with_voters(Genesis { credit_limit: 1000, ..create_genesis(0) }, 2);
-        let position = group.log.len() as u64;
-        for _ in 0..1000 {
-            let transfer = Transfer::new(AccountId(1), 1, TransferDetails::default());
-            group.submit_operation(FOUNDER, Operation::Transfer(transfer)).unwrap();
-        }
-        group.certify_checkpoint();
-        let path = group.build_proof(position, group.ledger.get_checkpointed_length()).unwrap();
-        let payment = (position, group.log[position as usize].clone(), path);
-        let payment_bytes = count_json_bytes(&payment);
-        let statement = group.export_statement().fill_member_payments(std::iter::repeat(Ok::<_, ()>(payment))).unwrap();
-        let file = Proof::Statement(Box::new(statement)).to_json();
-        assert!((MAX_FILE_BYTES - payment_bytes..=MAX_FILE_BYTES).contains(&(file.len() as u64)), "{}", file.len());
-
-        let start_time = read_thread_cpu_time();
-        verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap();
-        let cpu_time = read_thread_cpu_time() - start_time;
-        println!("payment_bytes: {payment_bytes}, cpu_time: {cpu_time:?}");
-        assert!(cpu_time < REPLAY_TIMEOUT);
     }
 }

@@ -142,6 +142,12 @@ impl Receipt {
 }
 
 impl<S> Receipt<S> {
+    /// Returns whether the receipt shows a party's balance and tickets even without `statement`. A group before
+    /// version 4 has no other proof of an archived account's key.
+    pub fn shows_whole_account(&self) -> bool {
+        self.parties.iter().any(IdentityProof::shows_whole_account)
+    }
+
     fn replace_statement<T>(self, statement: Option<T>) -> Receipt<T> {
         let Self { position, record, parties, genesis, proof, chain, history, .. } = self;
         Receipt { position, record, parties, genesis, proof, chain, history, statement }
@@ -149,10 +155,10 @@ impl<S> Receipt<S> {
 }
 
 impl Receipt<VerifiedStatement> {
-    /// Returns `statement`, with `record` among its [`VerifiedStatement::iter_proven_records`].
+    /// Returns `statement`, marked as part of a receipt.
     pub fn into_statement(self) -> Option<VerifiedStatement> {
         let mut statement = self.statement?;
-        statement.receipt_record = Some((self.position, self.record));
+        statement.is_receipt = true;
         Some(statement)
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_types::codec::DecodeError;
 use huddle_types::{
     Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash,
-    InclusionProof, InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
+    InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +15,9 @@ use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
 use crate::tail::REPLAY_TIMEOUT;
-use crate::{AuditError, KnownStalls, Ledger, OpenRequest, ProofError, SnapshotError, Tail, merkle};
+use crate::{AuditError, KnownStalls, Ledger, OpenRequest, ProofError, SnapshotError, Tail};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
-/// A record, with its position and its path to a checkpoint's log root.
-pub(crate) type ProvenRecord = (Position, LogRecord, InclusionProof);
 
 /// A certified checkpoint or genesis, and the signed events that decide the records after it. It is a *closing
 /// statement* if the group is dissolved after those records.
@@ -43,9 +41,6 @@ pub struct Statement {
     /// The key of the member whose history this is, and its signature.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     exporter: Option<(PublicKey, Signature)>,
-    /// A file holds them outside the statement, where releases up to 0.3.0 ignore them.
-    #[serde(skip)]
-    pub(crate) member_payments: Vec<ProvenRecord>,
     /// Set for an open statement whose file has the mark of [`crate::mark_ticket_evidence`].
     #[serde(skip)]
     pub(crate) is_ticket_evidence: bool,
@@ -80,7 +75,6 @@ impl Statement {
             chain: Vec::new(),
             events: Tail::default(),
             exporter: None,
-            member_payments: Vec::new(),
             is_ticket_evidence: false,
             known_stalls: None,
         }
@@ -105,11 +99,6 @@ impl Statement {
     pub fn with_tail(self, events: Tail, ledger: &Ledger, archived_accounts: &[ArchivedAccount]) -> Self {
         let archived = select_archived(&ledger.state, archived_accounts);
         Self { is_closed: ledger.is_dissolved(), archived, events, ..self }
-    }
-
-    /// Adds records of the checkpoint's log to [`VerifiedStatement::iter_proven_records`], each with its position and its path.
-    pub fn with_member_payments(self, member_payments: Vec<ProvenRecord>) -> Self {
-        Self { member_payments, ..self }
     }
 
     /// Marks the statement as the history that the holder of `key` saw. If the voters made another history final too,
@@ -151,14 +140,6 @@ impl Statement {
             auditor.audit_active_accounts(&state)?;
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
-        let (length, root) = (ledger.log().length(), ledger.log().compute_root());
-        let is_included = |(position, record, proof): &ProvenRecord| {
-            merkle::verify_proof(proof, merkle::hash_record(record), *position, length, &root)
-        };
-        ensure(
-            self.member_payments.iter().all(is_included),
-            ProofError::Invalid("a record of member_payments is not at its position in the certified log"),
-        )?;
         let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
         let tail_voters = ledger.roster().voters.iter().filter(|_| !tail_records.is_empty()).map(|voter| voter.key);
         let is_signed_by_founder_only = (self.chain.iter().flat_map(Certificate::get_signers))
@@ -189,7 +170,7 @@ impl Statement {
             reconciled_accounts: None,
             unproven_balances: BTreeMap::new(),
             contested_refunds: Vec::new(),
-            receipt_record: None,
+            is_receipt: false,
         };
         verified.check_conservation()?;
         let is_funded = |account: &&Account| !account.deposits.is_empty() || !account.draws.is_empty();
@@ -208,8 +189,8 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
-    /// The record that the receipt around this statement proves.
-    pub(crate) receipt_record: Option<(Position, LogRecord)>,
+    /// Whether the statement was part of a receipt.
+    pub(crate) is_receipt: bool,
     is_signed_by_founder_only: bool,
     pub(crate) reconciled_accounts: Option<Vec<Account>>,
     /// The part of each balance in `reconciled_accounts` that may belong to another account.
@@ -244,11 +225,11 @@ impl VerifiedStatement {
     }
 
     /// Returns whether the file is a receipt or open ticket evidence, or its exporter is not shown to be staff. Files of
-    /// version 1 name no exporter.
+    /// version 1 name no exporter. From group version 5 on, only [`Self::get_known_stalls`] shows a file to be a vendor's.
     pub fn is_customer_file(&self) -> bool {
         let is_staff = |account: &Account| !account.extension.is_customer || self.state.hosts.contains_key(&account.id);
         let is_staff_key = |key| self.list_accounts().iter().any(|account| account.key == key && is_staff(account));
-        self.receipt_record.is_some() || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
+        self.is_receipt || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
     }
 
     /// Returns whether only the founder signed this statement, and dissolved its history before anybody else could vote. Only
@@ -292,6 +273,16 @@ impl VerifiedStatement {
         active.chain(self.state.archive.iter_key_fingerprints().map(|(_, key)| key)).collect()
     }
 
+    /// Returns the fingerprints of the tickets that the group refuses.
+    pub fn get_blocked_tickets(&self) -> &BTreeSet<Fingerprint> {
+        &self.state.blocked_tickets
+    }
+
+    /// Returns whether the group orders no further draw on the ticket with `key`.
+    pub fn is_ticket_blocked(&self, key: &PublicKey) -> bool {
+        self.state.blocked_tickets.contains(&Fingerprint::compute(&self.group, &key.0))
+    }
+
     /// Returns the requests with unpaid shares, by increasing log position.
     pub fn iter_open_requests(&self) -> impl Iterator<Item = (Position, &OpenRequest)> {
         self.state.requests.iter_requests()
@@ -306,13 +297,6 @@ impl VerifiedStatement {
     pub fn list_missing_credentials(&self) -> BTreeSet<Fingerprint> {
         let included = BTreeSet::from_iter(self.source.archived.values().flat_map(|each| &each.account.credentials));
         self.state.archive.iter_credentials().filter(|credential| !included.contains(credential)).collect()
-    }
-
-    /// Iterates over the final records that the file shows, with their positions. A position may repeat.
-    pub fn iter_proven_records(&self) -> impl Iterator<Item = (Position, &LogRecord)> {
-        let tail = (0..self.log().length()).rev().zip(self.tail_records.iter().rev());
-        let payments = self.source.member_payments.iter().map(|(position, record, _)| (*position, record));
-        tail.chain(payments).chain(self.receipt_record.iter().map(|(position, record)| (*position, record)))
     }
 
     pub(crate) fn find_tail_record(&self, position: Position) -> Option<&LogRecord> {

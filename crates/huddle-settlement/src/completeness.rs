@@ -2,7 +2,7 @@
 
 use huddle_types::PublicKey;
 
-use crate::{Settlement, Vendor, WithheldGroup};
+use crate::{IssuerSettlement, Settlement, StaleSource, TicketHold, Vendor, WithheldGroup};
 
 /// Why the amounts of a [`Settlement`] may differ from what is really owed. `Display` is one line for the operator.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -13,11 +13,47 @@ pub enum IncompleteReason<'a> {
     /// A listed vendor handed in no statement.
     #[error("MISSING \"{}\": no statement of this vendor", .0.name)]
     MissingVendor(&'a Vendor),
+    /// The files of a stall or a vendor may omit sales.
+    #[error("{0}")]
+    Stale(&'a StaleSource),
     /// The ticket with the first key has several replacements.
     #[error(
         "REISSUED MORE THAN ONCE: ticket {} has the replacements {}; deduct its overdraft from their leftovers", .0, join_keys(.1)
     )]
     RepeatedReplacement(&'a PublicKey, &'a [PublicKey]),
+    /// Tickets have [`TicketHold::Unlisted`].
+    #[error(
+        "UNLISTED: no --tickets file lists {0}; if you sold them, add their file, and otherwise your key has leaked"
+    )]
+    UnlistedTickets(HeldTickets),
+    /// Tickets have [`TicketHold::BlockedAt`].
+    #[error(
+        "BLOCKED: stalls have blocked {0}; add the --tickets file with their replacements, or record each with `huddle issuer block`"
+    )]
+    UnexplainedBlocks(HeldTickets),
+}
+
+/// The tickets of one currency that have one kind of [`TicketHold`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{count} ticket(s), such as {first_key}, with {drawn} drawn and {reserved} reserved")]
+pub struct HeldTickets {
+    count: usize,
+    first_key: PublicKey,
+    drawn: String,
+    reserved: String,
+}
+
+impl IssuerSettlement {
+    /// Sums the tickets whose hold satisfies `is_selected`, or returns `None` if there is none.
+    pub fn sum_held_tickets(&self, is_selected: impl Fn(TicketHold) -> bool) -> Option<HeldTickets> {
+        let tickets = Vec::from_iter(self.tickets.iter().filter(|ticket| ticket.hold.is_some_and(&is_selected)));
+        Some(HeldTickets {
+            count: tickets.len(),
+            first_key: tickets.first()?.key,
+            drawn: self.currency.format_money(tickets.iter().map(|ticket| ticket.amounts.drawn).sum::<i128>()),
+            reserved: self.currency.format_money(tickets.iter().map(|ticket| ticket.amounts.reserved).sum::<i128>()),
+        })
+    }
 }
 
 fn join_keys(keys: &[PublicKey]) -> String {
@@ -29,9 +65,16 @@ impl Settlement {
     /// with 3 if there is one, or if it refused a file.
     pub fn list_incomplete_reasons(&self) -> Vec<IncompleteReason<'_>> {
         let repeated = self.repeated_replacements.iter();
+        let held = self.currencies.iter().flat_map(|book| {
+            let unlisted = book.sum_held_tickets(|hold| hold == TicketHold::Unlisted);
+            let blocked = book.sum_held_tickets(|hold| matches!(hold, TicketHold::BlockedAt(_)));
+            [unlisted.map(IncompleteReason::UnlistedTickets), blocked.map(IncompleteReason::UnexplainedBlocks)]
+        });
         (self.withheld_groups.iter().map(IncompleteReason::WithheldGroup))
             .chain(self.missing_vendors.iter().map(IncompleteReason::MissingVendor))
+            .chain(self.stale_sources.iter().filter(|source| !source.is_archive).map(IncompleteReason::Stale))
             .chain(repeated.map(|(key, replacements)| IncompleteReason::RepeatedReplacement(key, replacements)))
+            .chain(held.flatten())
             .collect()
     }
 

@@ -1,6 +1,6 @@
 //! Finds the ticket value that was drawn twice, and how much of it the issuer refuses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use huddle_ledger::DrawIndex;
 use huddle_types::{Amount, GroupDraw, GroupId, PublicKey};
@@ -23,8 +23,6 @@ pub(crate) enum Claimant {
 pub(crate) struct Findings {
     /// By group and account key.
     pub by_account: BTreeMap<(GroupId, PublicKey), Finding>,
-    /// The group, account key and ticket key of each claim with [`Finding::disputable`] value.
-    pub disputable_claims: BTreeSet<(GroupId, PublicKey, PublicKey)>,
     /// The valid draws that are not paid. They do not exceed the sum of the claimant's [`Finding::disputable`].
     pub disputed: BTreeMap<Claimant, i128>,
 }
@@ -83,7 +81,6 @@ pub(crate) fn examine_draws(
                 _ if is_listed(&group) => measure_excess(&|other| *other == group),
                 _ => measure_excess(&|other| get_claimant(other) == claimant),
             };
-            findings.disputable_claims.extend((disputable > 0).then_some((group, account_key, ticket.key)));
             for finding in
                 [findings.by_account.entry((group, account_key)).or_default(), totals.entry(claimant).or_default()]
             {

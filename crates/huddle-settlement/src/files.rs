@@ -42,6 +42,11 @@ pub struct RefusedFile {
     pub error: FileError,
 }
 
+/// macOS stores the attributes of the file `NAME` in `._NAME` on other file systems and in archives.
+fn has_apple_double_name(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"._"))
+}
+
 fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
     let metadata = path.metadata()?;
     if !metadata.is_file() {
@@ -52,7 +57,11 @@ fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
     }
     let mut content = Vec::with_capacity(metadata.len() as usize);
     File::open(path)?.take(metadata.len()).read_to_end(&mut content)?;
-    match verify_proof_file(&content, None, &DirectVerifier)? {
+    let proof = match verify_proof_file(&content, None, &DirectVerifier) {
+        Err(ProofError::Malformed(_)) if has_apple_double_name(path) => return Ok(Vec::new()),
+        result => result?,
+    };
+    match proof {
         Proof::Statement(statement) => Ok(vec![*statement]),
         Proof::Receipt(receipt) => Ok(vec![receipt.into_statement().ok_or(FileError::NoBalances)?]),
         Proof::HistoryConflict(conflict) => Ok(conflict.statements.into()),

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::Terms;
 use crate::disputes::Findings;
-use crate::withholding::{GroupPayouts, ProvenPayments};
+use crate::withholding::GroupPayouts;
 
 /// One group at its latest statement.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -38,7 +38,8 @@ pub struct GroupSettlement {
     pub charged_back: i128,
     /// The part of `drawn` that its holders also drew in another settled group or account.
     pub double_drawn: i128,
-    /// The deposits and draws whose owner is unknown, because an account is missing or histories conflict. They are not paid.
+    /// The deposits and draws whose owner is unknown, because an account is missing, histories conflict or
+    /// several members may bear a charge-back. They are not paid.
     pub unassigned: i128,
     /// The number of later records that a file of version 1 lists without proof, which are not settled.
     pub uncertified_record_count: usize,
@@ -82,7 +83,7 @@ pub struct AccountSettlement {
     /// The sum of the account's deposits and top-ups.
     #[serde(skip)]
     pub deposited: i128,
-    /// The part that the issuer refuses as drawn twice. [`GroupSettlement::payments`] cover the rest.
+    /// The part that the issuer refuses as possibly drawn twice. [`GroupSettlement::payments`] cover the rest.
     pub disputed: Amount,
     /// The part that the issuer refuses because the group had given it back to a ticket.
     pub charged_back: Amount,
@@ -102,12 +103,7 @@ impl GroupSettlement {
     }
 
     /// Settles `statement`, except for the disputed value.
-    pub(crate) fn compute_payouts(
-        statement: &VerifiedStatement,
-        proven_payments: &ProvenPayments,
-        findings: &Findings,
-        terms: &Terms,
-    ) -> GroupPayouts {
+    pub(crate) fn compute_payouts(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> GroupPayouts {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
         let clearing =
@@ -159,8 +155,8 @@ impl GroupSettlement {
             unpaid_shares: unpaid_shares.collect(),
             accounts,
         };
-        let states = certified.iter().map(|&account| (account.id, (account, get_finding(account)))).collect();
-        GroupPayouts::new(group, &states, proven_payments, findings)
+        let states = Vec::from_iter(certified.iter().map(|&account| (account, get_finding(account))));
+        GroupPayouts::new(group, &states, genesis.restricts_ticket_value())
     }
 }
 

@@ -10,7 +10,7 @@ use huddle_types::{
 use serde::Serialize;
 
 use crate::ceilings::Ceilings;
-use crate::{GroupSettlement, Terms};
+use crate::{GroupSettlement, Terms, TicketHold};
 
 /// What one issuer owes in one currency.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -32,8 +32,8 @@ pub struct IssuerSettlement {
 pub struct Totals {
     /// The sum of the payouts.
     pub owed: i128,
-    /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor, and each
-    /// group's [`GroupSettlement::unassigned`].
+    /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor, once for each
+    /// account that may bear it, and each group's [`GroupSettlement::unassigned`].
     pub disputed: i128,
     /// The sum of the deposits and top-ups that groups credited.
     pub deposited: i128,
@@ -65,7 +65,8 @@ pub struct TicketAmounts {
     pub value: i128,
     /// The draws in settled groups, less their refunds.
     pub drawn: i128,
-    /// The value that the holder signed over in uncertified records or withheld groups, or whose refund is contested.
+    /// The value that the holder signed over in uncertified records or withheld groups, or whose refund is contested,
+    /// and the undrawn value of a ticket with a [`TicketHold`].
     pub reserved: i128,
     /// The value of the tickets that replaced this one.
     pub reissued: i128,
@@ -106,6 +107,8 @@ pub struct TicketSettlement {
     pub replaced_by: Option<PublicKey>,
     /// Present if the holder signed any offset twice. A replaced ticket has none, because anyone may have found it.
     pub proof: Option<Box<DoubleDrawProof>>,
+    /// Why its undrawn value is reserved, if it is.
+    pub hold: Option<TicketHold>,
 }
 
 /// Accumulates the groups of a settlement.
@@ -212,7 +215,7 @@ impl IssuerBooks {
                 (replacement.map(|each| each.key), proofs.remove(ticket).filter(|_| replacement.is_none()));
             let book = self.by_issuer.entry((ticket.issuer, ticket.currency.clone())).or_default();
             book.totals.tickets += amounts;
-            book.tickets.push(TicketSettlement { key: ticket.key, amounts, replaced_by, proof });
+            book.tickets.push(TicketSettlement { key: ticket.key, amounts, replaced_by, proof, hold: None });
         }
         (self.by_issuer.into_iter())
             .filter(|((issuer, _), _)| Some(*issuer) == terms.issuer)

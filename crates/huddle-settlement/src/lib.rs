@@ -5,9 +5,11 @@
 
 mod ceilings;
 mod completeness;
+mod coverage;
 mod disputes;
 mod files;
 mod group;
+mod holds;
 mod issuer;
 mod remainder;
 mod selection;
@@ -17,16 +19,18 @@ mod withholding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{Fingerprint, GroupId, Name, PublicKey, Ticket};
+use huddle_types::{Fingerprint, GroupId, PublicKey, Ticket, TimestampMs};
 use serde::Serialize;
 
+use crate::coverage::Coverage;
 use crate::disputes::Claimant;
 use crate::selection::Selection;
-use crate::withholding::GroupPayouts;
 
-pub use completeness::IncompleteReason;
+pub use completeness::{HeldTickets, IncompleteReason};
+pub use coverage::{SourceId, StaleSource, VendorStatement};
 pub use files::{FileError, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
+pub use holds::TicketHold;
 pub use huddle_ledger::{MAX_FILE_BYTES, Payment};
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
@@ -45,12 +49,16 @@ pub struct Terms {
     pub registered_groups: BTreeSet<GroupId>,
     /// The vendors that got an identity, so that those with no statement are reported.
     pub vendors: Vec<Vendor>,
-    /// The stalls whose staff can no longer save a statement. Any file of such a stall counts as its statement.
+    /// The stalls whose staff can no longer save a statement. Their files, if any, count as final.
     pub lost_groups: BTreeSet<GroupId>,
-    /// Tickets that may appear in no statement, so that their whole value is listed as leftover.
+    /// The tickets that the operator sold. Unless this is empty, any other has [`TicketHold::Unlisted`].
     pub issued_tickets: Vec<Ticket>,
     /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
     pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
+    /// The keys of the tickets that the operator has blocked.
+    pub blocked_tickets: BTreeSet<PublicKey>,
+    /// When the event ended. Each of `vendors` then needs a statement that it exported no earlier.
+    pub ended_at_ms: Option<TimestampMs>,
 }
 
 /// The outcome of all groups.
@@ -66,44 +74,43 @@ pub struct Settlement {
     pub missing_vendors: Vec<Vendor>,
     /// The keys of the replacements of each ticket that has several.
     pub repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
-    /// For each group of [`Terms::issuer`], the fingerprints of the tickets that its missing accounts used.
-    #[serde(skip)]
-    pub missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+    /// The stalls and vendors that may have sold more than their files show. What those show is paid.
+    pub stale_sources: Vec<StaleSource>,
+    /// The [`Terms::lost_groups`] that are registered, or that a file names.
+    pub lost_stalls: Vec<GroupId>,
+    /// One for each of [`Terms::vendors`] that signed a final statement.
+    pub vendor_statements: Vec<VendorStatement>,
+    /// False if a stall that no file names may have drawn from the tickets, or if the settlement is not complete. To
+    /// exclude such a stall, the terms must list every payee, and each vendor must confirm [`Terms::ended_at_ms`].
+    pub are_leftovers_final: bool,
 }
 
-impl Settlement {
-    /// Reports the vendors and stalls whose statement is missing. A customer's file ends at that customer's last visit, so it
-    /// shows all sales of its stall only if it is closed, and never shows whether the vendor opened a later stall.
-    fn report_missing_statements(
-        &mut self,
-        copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
-        stalls: &vendors::VendorStalls,
-        terms: &Terms,
-    ) {
-        let is_collected =
-            |copy: &VerifiedStatement| !copy.is_customer_file() || terms.lost_groups.contains(copy.group());
-        let mut expected_groups: BTreeMap<_, _> =
-            terms.registered_groups.iter().map(|&group| (group, Name::default())).collect();
-        expected_groups.extend(stalls.iter_replaced_groups());
-        for vendor in &terms.vendors {
-            expected_groups.extend(stalls.iter_groups(&vendor.key).map(|group| (group, vendor.name.clone())));
-            if !stalls.iter_groups(&vendor.key).flat_map(|group| &copies_by_group[&group]).any(is_collected) {
-                self.missing_vendors.push(vendor.clone());
-            }
-        }
-        for (group, name) in expected_groups {
-            let (name, reason) = match copies_by_group.get(&group) {
-                None => (name, WithholdingReason::NoStatement),
-                Some(copies) if copies.iter().any(|copy| copy.is_closed() || is_collected(copy)) => continue,
-                Some(copies) => (copies[0].genesis().name.clone(), WithholdingReason::OnlyCustomerFiles),
-            };
-            self.withheld_groups.push(WithheldGroup { group, name, reason });
-        }
-    }
+/// What the groups of [`Terms::issuer`] hold about tickets that they name only by a fingerprint.
+#[derive(Default)]
+struct TicketFingerprints {
+    /// The tickets that each group's missing accounts used.
+    missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+    /// The tickets that each accepted stall has blocked.
+    blocks: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
 }
 
 /// Settles each group at its latest statement.
 pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
+    let (mut settlement, fingerprints) = settle_groups(statements, terms, None);
+    settlement.currencies.iter_mut().for_each(|book| holds::hold_leftovers(book, &fingerprints.blocks, terms));
+    settlement.repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
+        .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
+        .collect();
+    settlement.are_leftovers_final &= settlement.is_complete() && settlement.stale_sources.is_empty();
+    settlement
+}
+
+/// Like [`settle`], with no [`TicketHold`]. A statement that shows the block of `lost_ticket` counts as final.
+fn settle_groups(
+    statements: Vec<VerifiedStatement>,
+    terms: &Terms,
+    lost_ticket: Option<&PublicKey>,
+) -> (Settlement, TicketFingerprints) {
     let mut books = issuer::IssuerBooks::default();
     let stalls = vendors::VendorStalls::new(&statements, terms);
     let mut copies_by_group: BTreeMap<GroupId, Vec<VerifiedStatement>> = BTreeMap::new();
@@ -111,47 +118,58 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         books.add_signed_draws(&statement);
         copies_by_group.entry(*statement.group()).or_default().push(statement);
     }
-    let (mut settlement, mut selected) = (Settlement::default(), Vec::new());
-    settlement.report_missing_statements(&copies_by_group, &stalls, terms);
-    let get_claimant = |group: &GroupId| stalls.get_claimant(group, terms);
-    let requires_registration = !(terms.registered_groups.is_empty() && terms.vendors.is_empty() && stalls.is_empty());
+    let (mut settlement, mut fingerprints) = (Settlement::default(), TicketFingerprints::default());
+    let coverage = Coverage { terms, stalls: &stalls, lost_ticket };
+    coverage.report_stalls(&copies_by_group, &mut settlement);
+    coverage.report_vendors(&copies_by_group, &mut settlement);
+    settlement.are_leftovers_final = coverage.excludes_unknown_stalls(&settlement.vendor_statements);
+    let mut selected = Vec::new();
     for (group, copies) in copies_by_group {
-        let mut selection = Selection::new(copies, terms);
+        let is_archive = terms.ended_at_ms.is_none() && copies.iter().any(coverage::is_old_staff_file);
+        let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
+        let name = selection.statement.genesis().name.clone();
         // What an unregistered group gave back is not reserved either.
         if selection.is_payable() {
             books.ceilings.add_statement(&selection.statement, None);
         }
         if terms.issuer == Some(selection.statement.genesis().issuer) {
-            settlement.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
-            if requires_registration && get_claimant(&group) == Claimant::Unregistered(group) {
+            fingerprints.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
+            if stalls.is_accepted(&group, terms) {
+                fingerprints.blocks.insert(group, selection.statement.get_blocked_tickets().clone());
+                settlement.stale_sources.extend(selection.stale_since_ms.map(|known_until_ms| StaleSource {
+                    id: SourceId::Stall(group),
+                    name: name.clone(),
+                    known_until_ms,
+                    is_archive,
+                }));
+            } else {
                 selection.withhold_unregistered();
             }
         }
-        let (is_payable, Selection { statement, reasons, proven_payments, .. }) = (selection.is_payable(), selection);
-        let name = &statement.genesis().name;
+        let (is_payable, Selection { statement, reasons, .. }) = (selection.is_payable(), selection);
         let withheld = reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason });
         settlement.withheld_groups.extend(withheld);
-        selected.extend(is_payable.then_some((statement, proven_payments)));
+        selected.extend(is_payable.then_some(statement));
     }
-    selected.iter().for_each(|(statement, _)| books.add_settled_draws(statement));
+    selected.iter().for_each(|statement| books.add_settled_draws(statement));
+    let get_claimant = |group: &GroupId| stalls.get_claimant(group, terms);
     let is_listed = |group: &GroupId| terms.registered_groups.contains(group);
     let findings = disputes::examine_draws(&books.settled_draws, &books.ceilings, get_claimant, is_listed);
-    selected.sort_by_key(|(statement, _)| statement.genesis().created_ms);
+    selected.sort_by_key(|statement| statement.genesis().created_ms);
     let mut payouts_by_claimant: BTreeMap<Claimant, Vec<_>> = BTreeMap::new();
-    for (statement, proven_payments) in &selected {
-        let payouts = GroupSettlement::compute_payouts(statement, proven_payments, &findings, terms);
+    for statement in &selected {
+        let payouts = GroupSettlement::compute_payouts(statement, &findings, terms);
         payouts_by_claimant.entry(get_claimant(statement.group())).or_default().push(payouts);
     }
     for (claimant, mut payouts) in payouts_by_claimant {
         withholding::withhold_disputed(&mut payouts, findings.disputed.get(&claimant).copied().unwrap_or(0));
-        settlement.withheld_groups.extend(payouts.iter().filter_map(GroupPayouts::report_unproven_payments));
-        settlement.groups.extend(payouts.into_iter().map(|each| each.group));
+        for (group, withheld) in payouts.into_iter().map(withholding::GroupPayouts::into_settlement) {
+            settlement.groups.push(group);
+            settlement.withheld_groups.extend(withheld);
+        }
     }
     settlement.groups.sort_by_key(|group| group.group);
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
-    settlement.repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
-        .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
-        .collect();
     settlement.currencies = books.into_settlements(terms);
-    settlement
+    (settlement, fingerprints)
 }

@@ -3,21 +3,18 @@
 use huddle_ledger::VerifiedStatement;
 use huddle_types::{Amount, Fingerprint, GroupId, Name, Ticket};
 
-use crate::{Terms, WithholdingReason, settle};
+use crate::{StaleSource, Terms, WithholdingReason, settle_groups};
 
 /// Why the statements do not show everything that a ticket has paid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum MissingEvidence {
-    /// A registered or reopened stall has no statement.
-    #[error("no statement of stall {0}")]
+    /// A stall that is registered, or that a file names, has no statement.
+    #[error("no statement of stall {0}; add one, or pass --lost-stall {0} if no staff device has that stall any more")]
     Stall(GroupId),
-    /// A stall has only files that may end before its last sale.
-    #[error(
-        "only receipts and customers' files of stall {0}, which omit its later sales; add a statement from its staff, or pass --lost-stall {0} if no staff device has that stall any more"
-    )]
-    StaffStatement(GroupId),
     /// A vendor has no statement.
-    #[error("no statement of \"{0}\"")]
+    #[error(
+        "no statement from the staff of \"{0}\"; add one, or pass --lost-stall with the id of its stall if no staff device has that any more"
+    )]
     Vendor(Name),
     /// An account used the ticket in this group, and no statement holds its last state.
     #[error("no record of the archived account that used the ticket at stall {0}; add a statement from its till")]
@@ -25,12 +22,17 @@ pub enum MissingEvidence {
 }
 
 /// The value of a ticket that is not drawn in a settled group.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Remainder {
     /// The part that belongs to the holder.
     pub leftover: Amount,
     /// The part whose owner the statements leave open: see [`crate::TicketAmounts::reserved`].
     pub reserved: Amount,
+    /// The stalls that neither are closed nor show the ticket's block, and the vendors that signed no such statement.
+    /// Unless this is empty, the ticket may have spent `leftover` since.
+    pub stale_sources: Vec<StaleSource>,
+    /// See [`crate::Settlement::lost_stalls`].
+    pub lost_stalls: Vec<GroupId>,
 }
 
 /// Returns what `statements` show to remain of `ticket`.
@@ -40,23 +42,24 @@ pub fn compute_remainder(
     ticket: &Ticket,
 ) -> Result<Remainder, MissingEvidence> {
     let terms = Terms { issuer: Some(ticket.issuer), issued_tickets: vec![ticket.clone()], ..terms };
-    let settlement = settle(statements, &terms);
-    let find_withheld = |reason| settlement.withheld_groups.iter().find(|each| each.reason == reason);
-    if let Some(stall) = find_withheld(WithholdingReason::NoStatement) {
+    let (settlement, fingerprints) = settle_groups(statements, &terms, Some(&ticket.key));
+    if let Some(stall) = settlement.withheld_groups.iter().find(|each| each.reason == WithholdingReason::NoStatement) {
         return Err(MissingEvidence::Stall(stall.group));
     }
-    for (group, credentials) in &settlement.missing_credentials {
+    for (group, credentials) in &fingerprints.missing_credentials {
         if credentials.contains(&Fingerprint::compute(group, &ticket.key.0)) {
             return Err(MissingEvidence::Account(*group));
         }
-    }
-    if let Some(stall) = find_withheld(WithholdingReason::OnlyCustomerFiles) {
-        return Err(MissingEvidence::StaffStatement(stall.group));
     }
     if let Some(vendor) = settlement.missing_vendors.first() {
         return Err(MissingEvidence::Vendor(vendor.name.clone()));
     }
     let mut tickets = settlement.currencies.iter().flat_map(|book| &book.tickets);
     let amounts = tickets.find(|each| each.key == ticket.key).map(|each| each.amounts).unwrap_or_default();
-    Ok(Remainder { leftover: amounts.leftover as Amount, reserved: amounts.reserved as Amount })
+    Ok(Remainder {
+        leftover: amounts.leftover as Amount,
+        reserved: amounts.reserved as Amount,
+        stale_sources: settlement.stale_sources,
+        lost_stalls: settlement.lost_stalls,
+    })
 }

@@ -1,13 +1,12 @@
 //! Reduces the collected copies of one group's statement to one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use huddle_ledger::{HistoryConflict, VerifiedStatement, get_refunded_total};
-use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, codec};
+use huddle_ledger::{HistoryConflict, VerifiedStatement};
+use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, TimestampMs, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
-use crate::withholding::{ProvenPayment, ProvenPayments};
 
 /// A group that cannot be settled in full from the collected statements.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -43,17 +42,14 @@ pub enum WithholdingReason {
     /// The copies together show that the certified state of one breaks a rule about money. The others are settled.
     #[error("a statement is left out, because {0}")]
     FailedAudit(String),
-    /// This amount is withheld from members who may have received it from a ticket that was drawn twice.
-    #[error("{0} that its members received may be value that was drawn twice; add their receipts of those payments")]
-    UnprovenPayments(String),
-    /// The group is registered, and no valid statement of it was collected.
-    #[error("no valid statement was collected")]
-    NoStatement,
-    /// The stall's statement is expected, and only receipts and customers' files from before its end were collected.
+    /// Members paid each other in a group with this amount of refused draws. Each possible bearer is paid without it.
     #[error(
-        "only receipts and customers' files were collected; the sales that they show are settled, and any later ones need a statement from its staff"
+        "{0} of its draws were drawn twice or given back, and the files do not show who received them; that much is withheld from each account that may have, so decide who bears it and pay out the rest"
     )]
-    OnlyCustomerFiles,
+    UnattributedDraws(String),
+    /// The group is registered or a file names it, and no valid statement of it was collected.
+    #[error("no valid statement was collected; add one, or pass --lost-stall with its id if no device has it any more")]
+    NoStatement,
     /// The group drew the operator's tickets, and is not among [`Terms::registered_groups`].
     #[error("it drew {0} from tickets, but is not a registered stall; add it to --stalls only if you know its vendor")]
     Unregistered(String),
@@ -82,26 +78,8 @@ pub(crate) struct Selection {
     pub reasons: Vec<WithholdingReason>,
     /// The fingerprints of the tickets whose last draws may be in no copy.
     pub missing_credentials: BTreeSet<Fingerprint>,
-    /// Empty if the copies conflict.
-    pub proven_payments: ProvenPayments,
-}
-
-/// Lists the transfers whose records `latest` and its earlier `copies` show, with the refunds that `latest` lists.
-fn list_proven_payments(latest: &VerifiedStatement, copies: &[VerifiedStatement]) -> ProvenPayments {
-    let records = BTreeMap::from_iter(copies.iter().chain([latest]).flat_map(VerifiedStatement::iter_proven_records));
-    let accounts = BTreeMap::from_iter(latest.list_accounts().into_iter().map(|account| (account.id, account)));
-    let payments = records.into_iter().filter_map(|(position, record)| {
-        let (payer, transfer) = record.as_member_payment()?;
-        let draws = record.as_entry()?.operation.get_draws();
-        Some(ProvenPayment {
-            payer,
-            payee: transfer.payee,
-            amount: transfer.amount,
-            refunded: accounts.get(&payer).map_or(Some(0), |account| get_refunded_total(account, position).ok()),
-            draws: draws.iter().map(|draw| (draw.ticket.key, draw.range.get_amount())).collect(),
-        })
-    });
-    payments.collect()
+    /// The earliest time at which a history ends whose last copy is not final.
+    pub stale_since_ms: Option<TimestampMs>,
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -127,9 +105,16 @@ fn is_disowned(copy: &VerifiedStatement, copies: &[VerifiedStatement]) -> bool {
     copy.list_accounts().iter().all(|account| account.id == AccountId(0) || signers.contains(&account.key))
 }
 
+/// See [`crate::coverage::Coverage::is_final`].
+type FinalityTest<'a> = &'a dyn Fn(&VerifiedStatement) -> bool;
+
+fn find_stale_time(heads: &[VerifiedStatement], is_final: FinalityTest) -> Option<TimestampMs> {
+    heads.iter().filter(|head| !is_final(head)).map(VerifiedStatement::get_time_ms).min()
+}
+
 impl Selection {
     /// Merges the nonempty `copies`.
-    pub fn new(mut copies: Vec<VerifiedStatement>, terms: &Terms) -> Self {
+    pub fn new(mut copies: Vec<VerifiedStatement>, terms: &Terms, is_final: FinalityTest) -> Self {
         copies.sort_by_cached_key(|copy| {
             let ids = Vec::from_iter(copy.list_accounts().iter().map(|account| account.id));
             let tie_breaker =
@@ -140,14 +125,14 @@ impl Selection {
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
-            let proven_payments = list_proven_payments(&latest, &copies);
+            let stale_since_ms = find_stale_time(std::slice::from_ref(&latest), is_final);
             let statement = latest.add_earlier_accounts(&copies);
-            return Self { statement, reasons, missing_credentials, proven_payments };
+            return Self { statement, reasons, missing_credentials, stale_since_ms };
         };
         copies.push(latest.clone());
         // Debts between members have no signed total that could be shared out.
         let is_stall = terms.issuer == Some(latest.genesis().issuer) && latest.genesis().credit_limit == 0;
-        if !is_stall && let Some(mut selection) = Self::merge_without_founder(&copies, terms) {
+        if !is_stall && let Some(mut selection) = Self::merge_without_founder(&copies, terms, is_final) {
             selection.reasons.extend(reasons.into_iter().chain([WithholdingReason::FounderConflict(conflict)]));
             return selection;
         }
@@ -161,13 +146,13 @@ impl Selection {
         };
         reasons.push(reason);
         let missing_credentials = report_missing_accounts(&heads, &mut reasons);
-        Self { statement, reasons, missing_credentials, proven_payments: ProvenPayments::new() }
+        Self { statement, reasons, missing_credentials, stale_since_ms: find_stale_time(&heads, is_final) }
     }
 
     /// Merges the conflicting `copies` without those for which [`is_disowned`] holds, if one history remains.
-    fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms) -> Option<Self> {
+    fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms, is_final: FinalityTest) -> Option<Self> {
         let others = Vec::from_iter(copies.iter().filter(|copy| !is_disowned(copy, copies)).cloned());
-        (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms)).filter(Self::is_payable)
+        (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms, is_final)).filter(Self::is_payable)
     }
 
     /// Withholds the group if it drew from tickets.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{GroupId, Name, PublicKey};
+use huddle_types::{Genesis, GroupId, Name, PublicKey};
 use serde::Serialize;
 
 use crate::Terms;
@@ -18,45 +18,71 @@ pub struct Vendor {
     pub name: Name,
 }
 
-struct Stall {
-    vendor: Vendor,
-    previous_group: Option<GroupId>,
+/// Every stall that a collected file names.
+#[derive(Default)]
+pub(crate) struct VendorStalls {
+    /// The stalls whose genesis record is known.
+    vendors: BTreeMap<GroupId, Vendor>,
+    /// The stalls that another one names by id, with the name of that one.
+    referenced: BTreeMap<GroupId, Name>,
 }
 
-pub(crate) struct VendorStalls(BTreeMap<GroupId, Stall>);
-
 impl VendorStalls {
-    /// The verification of a statement covers its vendor proof.
+    /// The verification of a statement covers its vendor proof, and those of its known stalls.
     pub fn new(statements: &[VerifiedStatement], terms: &Terms) -> Self {
-        let stalls = statements.iter().filter_map(|statement| {
-            let genesis = statement.genesis();
-            let proof = genesis.extension.vendor.as_ref().filter(|_| terms.issuer == Some(genesis.issuer))?;
-            let vendor = Vendor { key: proof.key, name: genesis.name.clone() };
-            let stall = Stall { vendor, previous_group: proof.previous_group };
-            Some((*statement.group(), stall))
-        });
-        Self(stalls.collect())
+        let mut stalls = Self::default();
+        let is_vendor_stall =
+            |genesis: &Genesis| terms.issuer == Some(genesis.issuer) && genesis.extension.vendor.is_some();
+        for statement in statements.iter().filter(|statement| is_vendor_stall(statement.genesis())) {
+            statement.iter_listed_stalls().for_each(|group| stalls.add_reference(group, &statement.genesis().name));
+            let known_stalls = statement.get_known_stalls().into_iter().flat_map(|known| &known.stalls);
+            for genesis in known_stalls.chain([statement.genesis()]) {
+                let Some(proof) = &genesis.extension.vendor else { continue };
+                stalls
+                    .vendors
+                    .insert(genesis.compute_group_id(), Vendor { key: proof.key, name: genesis.name.clone() });
+                proof.previous_group.into_iter().for_each(|group| stalls.add_reference(group, &genesis.name));
+            }
+        }
+        stalls
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Keeps the least name, so that the order of the files has no effect.
+    fn add_reference(&mut self, group: GroupId, name: &Name) {
+        let kept_name = self.referenced.entry(group).or_insert_with(|| name.clone());
+        if name.as_str() < kept_name.as_str() {
+            *kept_name = name.clone();
+        }
     }
 
-    /// Iterates over the id and the name of each stall that another one replaces.
-    pub fn iter_replaced_groups(&self) -> impl Iterator<Item = (GroupId, Name)> {
-        self.0.values().filter_map(|stall| Some((stall.previous_group?, stall.vendor.name.clone())))
+    /// Iterates over the id and the name of each stall. If an id repeats, its last name is from its genesis record.
+    pub fn iter_named_groups(&self) -> impl Iterator<Item = (GroupId, Name)> {
+        let known = self.vendors.iter().map(|(group, vendor)| (group, &vendor.name));
+        self.referenced.iter().chain(known).map(|(&group, name)| (group, name.clone()))
+    }
+
+    /// Iterates over the vendor of each stall.
+    pub fn iter_vendors(&self) -> impl Iterator<Item = &Vendor> {
+        self.vendors.values()
     }
 
     /// Iterates over the ids of the stalls of the vendor with `key`.
     pub fn iter_groups(&self, key: &PublicKey) -> impl Iterator<Item = GroupId> {
-        self.0.iter().filter(move |(_, stall)| stall.vendor.key == *key).map(|(&group, _)| group)
+        self.vendors.iter().filter(move |(_, vendor)| vendor.key == *key).map(|(&group, _)| group)
     }
 
     pub fn get_claimant(&self, group: &GroupId, terms: &Terms) -> Claimant {
-        match self.0.get(group) {
-            Some(stall) => Claimant::Vendor(stall.vendor.key),
+        match self.vendors.get(group) {
+            Some(vendor) => Claimant::Vendor(vendor.key),
             None if terms.registered_groups.contains(group) => Claimant::Registered(*group),
             None => Claimant::Unregistered(*group),
         }
+    }
+
+    /// Returns whether the operator accepts the draws of `group`, if that names it as its issuer. It accepts all if it
+    /// has registered none.
+    pub fn is_accepted(&self, group: &GroupId, terms: &Terms) -> bool {
+        self.get_claimant(group, terms) != Claimant::Unregistered(*group)
+            || terms.registered_groups.is_empty() && terms.vendors.is_empty() && self.vendors.is_empty()
     }
 }

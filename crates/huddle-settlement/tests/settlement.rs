@@ -53,7 +53,11 @@ fn festival_reconciles_with_duplicates_a_cheat_and_an_unclosed_group() {
     let [first, second] = [&mut first, &mut second].map(close_group);
     let mut statements = vec![older_copy, first.clone(), second, first, verify_statement(&unclosed)];
     let registered_groups = statements.iter().map(|statement| *statement.group()).collect();
-    let terms = Terms { registered_groups, issued_tickets: vec![unused.ticket, honest.ticket], ..create_terms() };
+    let terms = Terms {
+        registered_groups,
+        issued_tickets: vec![unused.ticket, honest.ticket, late.ticket, cheat.ticket.clone()],
+        ..create_terms()
+    };
     let settlement = settle(statements.clone(), &terms);
     statements.reverse();
     assert_eq!(settle(statements, &terms), settlement);

@@ -5,7 +5,7 @@ mod evidence;
 use huddle_ledger::VerifiedStatement;
 use huddle_ledger::testing::{TestGroup, create_genesis, derive_seed};
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, settle};
-use huddle_types::{BearerTicket, Currency, DirectVerifier, Genesis, SecretKey, VendorIdentity};
+use huddle_types::{BearerTicket, Currency, DirectVerifier, Genesis, GroupVersion, SecretKey, VendorIdentity};
 
 fn derive_operator_key() -> SecretKey {
     derive_seed("operator", 0).to_secret_key()
@@ -45,7 +45,8 @@ fn list_payouts(settlement: &Settlement) -> Vec<(&str, i128, i128)> {
 }
 
 #[test]
-fn a_reopened_stall_is_paid_with_its_predecessor_whose_absence_is_reported() {
+fn an_old_reopened_stall_is_paid_with_its_predecessor_whose_absence_is_reported() {
+    let create_genesis = |index| Genesis { version: GroupVersion::V4, ..create_genesis(index) };
     let [tacos, crepes] = ["Tacos", "Crepes"].map(issue_identity);
     let first = run_stall(tacos.sign_stall(create_genesis(0), None), 0..300);
     let second = run_stall(tacos.sign_stall(create_genesis(1), Some(*first.group())), 300..500);

@@ -94,7 +94,6 @@ impl Store {
         };
         store.check_genesis_chain()?;
         store.add_discarded_gaps()?;
-        store.complete_member_payment_index()?;
         store.database.finish_opening()?;
         Ok(store)
     }

@@ -168,12 +168,6 @@ impl LogRecord {
         Some((entry.account, entry.operation.as_transfer()?))
     }
 
-    /// Like [`Self::as_applied_transfer`], but `None` for a refund and for a payment to account 0.
-    pub fn as_member_payment(&self) -> Option<(AccountId, &Transfer)> {
-        self.as_applied_transfer()
-            .filter(|(_, transfer)| transfer.payee != AccountId(0) && transfer.get_original().is_none())
-    }
-
     /// Returns whether this record is an applied payment to the takings of the stall of `genesis`.
     pub fn is_sale(&self, genesis: &Genesis) -> bool {
         self.as_applied_transfer().is_some_and(|(_, transfer)| {

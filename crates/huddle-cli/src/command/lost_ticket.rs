@@ -4,17 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use huddle_settlement::{Remainder, Terms, compute_remainder, read_statements};
-use huddle_types::{
-    BearerTicket, GroupId, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text,
-};
+use huddle_types::{BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text};
 use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
 use super::context::Context;
 use super::files::{EncodingOption, lock_parent_directory, write_file};
-use super::issuer::parse_id;
 use super::membership::render_qr_code;
 use super::output::build_error;
+use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
+use super::settle::staleness::{describe_lost_stall, describe_stale_source};
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
@@ -29,6 +28,8 @@ struct LostTicket {
     /// Also draw the text as a QR code
     #[arg(long)]
     qr: bool,
+    #[command(flatten)]
+    decisions: DecisionsOption,
 }
 
 fn parse_ticket_key(text: &str) -> Result<PublicKey, &'static str> {
@@ -38,12 +39,16 @@ fn parse_ticket_key(text: &str) -> Result<PublicKey, &'static str> {
 }
 
 impl LostTicket {
+    fn select_decision_file(&self) -> DecisionFile {
+        self.decisions.select_file(&self.key_file)
+    }
+
     fn render_text(&self, text: &str) -> Result<String> {
         Ok(if self.qr { render_qr_code(text)? } else { String::new() } + text)
     }
 }
 
-/// Sign an order to refuse a ticket, which staff enter with `huddle ticket block`
+/// Sign an order to refuse a ticket, which staff enter with `huddle ticket block`, and record it for `huddle settle`
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle issuer block TICKET_KEY --key issuer.key --qr")]
 pub struct BlockCommand {
@@ -54,15 +59,19 @@ pub struct BlockCommand {
 impl BlockCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let text = TicketRevocation::sign(self.lost.ticket, &huddle_node::load_key(&self.lost.key_file)?).to_string();
-        context
-            .output
-            .print_value(&json!({ "block": text, "ticket_key": self.lost.ticket }), self.lost.render_text(&text)?)
+        let file = self.lost.select_decision_file();
+        let is_recorded =
+            file.record_decisions(Decisions { blocked_tickets: [self.lost.ticket].into(), ..Decisions::default() });
+        let path = is_recorded.then(|| file.0.to_string_lossy());
+        let view = json!({ "block": text, "ticket_key": self.lost.ticket, "decisions_file": path });
+        context.output.print_value(&view, self.lost.render_text(&text)?)
     }
 }
 
-/// Issue a new ticket for what is left of a lost one, and block the lost one
+/// Issue a new ticket for what is left of a lost one, after the stalls have blocked it
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
+    huddle issuer block TICKET_KEY --key issuer.key    # staff enter it at each open stall, and then save a statement\n  \
     huddle issuer reissue TICKET_KEY --key issuer.key --tickets tickets.csv --statements statements --vendors vendors.csv")]
 pub struct ReissueCommand {
     #[command(flatten)]
@@ -72,7 +81,7 @@ pub struct ReissueCommand {
     tickets_file: PathBuf,
     #[command(flatten)]
     encoding: EncodingOption,
-    /// Recent files from `huddle statement`, or directories with them, which show what the ticket has paid
+    /// Files from `huddle statement`, or directories with them. Each stall must be closed or show the ticket's block
     #[arg(long, value_name = "PATH", num_args = 1.., required = true)]
     statements: Vec<PathBuf>,
     /// A file from `huddle issuer vendor --csv`; the command then requires a statement of each vendor; may be repeated
@@ -81,9 +90,11 @@ pub struct ReissueCommand {
     /// Likewise for the stalls that have no vendor identity: a CSV file with their ids in a column named "group"
     #[arg(long, value_name = "FILE")]
     stalls: Option<PathBuf>,
-    /// A stall that no staff device has any more, so that its customers' files count as its statement; may be repeated
-    #[arg(long = "lost-stall", value_name = "GROUP_ID", value_parser = parse_id::<GroupId>)]
-    lost_stalls: Vec<GroupId>,
+    #[command(flatten)]
+    lost_stalls: LostStallOption,
+    /// Reissue although a stall is neither closed nor shows the block; what the ticket has paid there since is your loss
+    #[arg(long)]
+    accept_stale: bool,
 }
 
 impl ReissueCommand {
@@ -93,7 +104,7 @@ impl ReissueCommand {
         // cannot be locked.
         let lock_file = std::fs::File::open(&self.lost.key_file)?;
         flock(&lock_file, FlockOperation::LockExclusive)?;
-        let _directory_lock = lock_parent_directory(&self.tickets_file);
+        let directory_lock = lock_parent_directory(&self.tickets_file);
         let (sheet, tickets) = self.encoding.read_sheet(&self.tickets_file, "ticket", &[], |sheet| {
             sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
             ensure!(
@@ -116,7 +127,7 @@ impl ReissueCommand {
                 sheet.rows[index].number
             )));
         }
-        let Remainder { leftover: remainder, reserved } = self.compute_remainder(lost)?;
+        let Remainder { leftover: remainder, reserved, stale_sources, lost_stalls } = self.compute_remainder(lost)?;
         let reserved_text = (reserved > 0).then(|| {
             format!(
                 "{} reserved, because a stall's histories disagree on its refund or it was drawn in a payment that is not settled",
@@ -127,18 +138,31 @@ impl ReissueCommand {
             let cause = reserved_text.map_or("has no value left".to_owned(), |text| format!("has only {text}"));
             return Err(refuse(&format!("{cause}; `huddle issuer block` blocks it without a replacement")));
         }
+        let revocation = TicketRevocation::sign(lost_key, &issuer);
+        let stale_text = Vec::from_iter(stale_sources.iter().map(describe_stale_source)).join("\n");
+        if !stale_sources.is_empty() && !self.accept_stale {
+            let message = format!(
+                "ticket {lost_key} may have paid more than --statements shows:\n{stale_text}\nHave the staff of each open \
+                 stall run `huddle ticket block {revocation}` and then save a new statement. Or pass --accept-stale, and bear \
+                 what the ticket has paid since"
+            );
+            return Err(build_error("stale_statement", message));
+        }
         let replacement = ReplacementTicket {
             bearer: BearerTicket::issue(lost.currency.clone(), remainder, KeySeed(rand::random()), &issuer),
-            revocation: TicketRevocation::sign(lost_key, &issuer),
+            revocation,
         };
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
+        // The decisions may be in the directory of the tickets, whose lock is not reentrant.
+        drop(directory_lock);
+        self.lost_stalls.record_stalls(&lost_stalls, &self.lost.select_decision_file());
 
         let (amount, block) = (lost.currency.format_money(remainder), replacement.revocation.to_string());
         // The lost device spends a contested refund again if it saw the history with that refund.
         let exposure = lost.currency.format_money(remainder + reserved);
         let mut text = format!(
             "Replacement of {amount}, for the customer:\n{}\n\nOrder to block the lost ticket, for the stalls:\n{}\n\n\
-             Until a stall has that order it accepts the lost ticket. The lost device can spend at most {exposure} more.",
+             A stall that lacks that order accepts the lost ticket. The lost device can spend at most {exposure} more.",
             self.lost.render_text(&replacement.to_string())?,
             self.lost.render_text(&block)?,
         );
@@ -146,9 +170,21 @@ impl ReissueCommand {
             reserved_text
                 .map(|text| format!("\n\nNot reissued: {text}. `huddle settle` lists it under the lost ticket.")),
         );
+        text.extend((!stale_sources.is_empty()).then(|| format!("\n\nAccepted as stale:\n{stale_text}")));
+        text.extend(lost_stalls.iter().map(|group| format!("\n\n{}", describe_lost_stall(group))));
+        if self.vendors.is_empty() && self.stalls.is_none() {
+            eprintln!("warning: without --vendors or --stalls, a stall that no file names is not noticed");
+        }
         let (ticket, key) = (replacement.to_string(), replacement.bearer.ticket.key);
-        let view =
-            json!({ "ticket": ticket, "ticket_key": key, "amount": remainder, "reserved": reserved, "block": block });
+        let view = json!({
+            "ticket": ticket,
+            "ticket_key": key,
+            "amount": remainder,
+            "reserved": reserved,
+            "block": block,
+            "stale_sources": stale_sources,
+            "lost_stalls": lost_stalls,
+        });
         context.output.print_value(&view, text)
     }
 
@@ -161,7 +197,8 @@ impl ReissueCommand {
         }
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
-        let lost_groups = self.lost_stalls.iter().copied().collect();
+        let mut lost_groups = self.lost.select_decision_file().read_decisions()?.lost_stalls;
+        lost_groups.extend(&self.lost_stalls.lost_stalls);
         compute_remainder(statements, Terms { registered_groups, vendors, lost_groups, ..Terms::default() }, lost)
             .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
     }

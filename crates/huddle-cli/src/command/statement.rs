@@ -11,7 +11,7 @@ use huddle_engine::{Phase, Request, StatementView};
 use huddle_ledger::{
     HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
 };
-use huddle_types::{DirectVerifier, Hash, Position};
+use huddle_types::{DirectVerifier, Hash};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -57,15 +57,7 @@ impl StatementCommand {
     }
 }
 
-/// Returns the positions of the payments between a stall's members that `statement` proves. Settlement needs them in a dispute.
-fn collect_member_payments(statement: &VerifiedStatement) -> BTreeSet<Position> {
-    let is_stall = statement.genesis().get_takings_account().is_some();
-    let payments =
-        statement.iter_proven_records().filter(|(_, record)| is_stall && record.as_member_payment().is_some());
-    payments.map(|(position, _)| position).collect()
-}
-
-/// Returns whether `new` continues the history of `old`, and has all of its accounts and member payments.
+/// Returns whether `new` continues the history of `old`, and has all of its accounts and known stalls.
 fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
     let collect_account_ids =
         |statement: &VerifiedStatement| BTreeSet::from_iter(statement.list_accounts().iter().map(|account| account.id));
@@ -73,7 +65,9 @@ fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
         && (new.is_closed(), new.log().length()) >= (old.is_closed(), old.log().length())
         && HistoryConflict::find(new, std::slice::from_ref(old)).is_none()
         && collect_account_ids(new).is_superset(&collect_account_ids(old))
-        && collect_member_payments(new).is_superset(&collect_member_payments(old))
+        && old.get_known_stalls().is_none_or(|old| {
+            new.get_known_stalls().is_some_and(|new| old.stalls.iter().all(|stall| new.stalls.contains(stall)))
+        })
 }
 
 /// Returns whether `new` proves everything for which `old` was saved.
@@ -186,9 +180,15 @@ pub struct ReceiptCommand {
 }
 
 /// Returns the receipt `file` without its statement, or `None` if no checkpoint covers its record.
-fn remove_statement(file: &str) -> Option<String> {
-    let Ok(Proof::Receipt(receipt)) = verify_proof_file(file.as_bytes(), None, &DirectVerifier) else { return None };
-    Some(Proof::Receipt(Box::new(Receipt::remove_statement(*receipt)?)).to_json())
+fn remove_statement(file: &str) -> Result<Option<String>> {
+    let Ok(Proof::Receipt(receipt)) = verify_proof_file(file.as_bytes(), None, &DirectVerifier) else {
+        return Ok(None);
+    };
+    if receipt.shows_whole_account() {
+        let message = "a group before version 4 proves an archived party only by its whole account, with its balance and tickets; omit --parties-only";
+        return Err(build_error("invalid_argument", message));
+    }
+    Ok(Receipt::remove_statement(*receipt).map(|receipt| Proof::Receipt(Box::new(receipt)).to_json()))
 }
 
 impl ReceiptCommand {
@@ -196,11 +196,11 @@ impl ReceiptCommand {
         let group = context.connect_group().await?;
         let export_receipt = async || {
             let file = group.client.export_receipt(self.position).await?;
-            Ok(if self.parties_only { remove_statement(&file) } else { Some(file) })
+            Ok(if self.parties_only { remove_statement(&file) } else { Ok(Some(file)) })
         };
         let is_archive = group.status.phase == Phase::Archived;
-        let is_complete = |receipt: &Option<String>| receipt.is_some() || is_archive;
-        let receipt = (self.timeout.poll_request(export_receipt, is_complete).await?).ok_or_else(|| {
+        let is_complete = |receipt: &Result<Option<String>>| !matches!(receipt, Ok(None)) || is_archive;
+        let receipt = (self.timeout.poll_request(export_receipt, is_complete).await??).ok_or_else(|| {
             let message = if is_archive {
                 "no checkpoint of this archive covers the entry; omit --parties-only"
             } else {
@@ -283,8 +283,8 @@ impl ExportCommand {
 #[cfg(test)]
 mod tests {
     use huddle_ledger::Statement;
-    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key};
-    use huddle_types::{AccountId, Genesis, Operation, Transfer, TransferDetails};
+    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
+    use huddle_types::{AccountId, Currency, Genesis, GroupVersion, Operation, VendorIdentity};
 
     use super::*;
 
@@ -299,23 +299,43 @@ mod tests {
     }
 
     #[test]
-    fn statement_is_not_replaced_by_another_history_or_by_one_without_its_member_payments() {
-        let issuer = derive_key(AccountId(9)).get_public_key();
-        let stall = TestGroup::with_voters(Genesis { issuer, credit_limit: 10, ..create_genesis(0) }, 2);
-        let position = stall.log.len() as u64;
+    fn statement_is_not_replaced_by_another_history() {
+        let kitty = TestGroup::with_voters(Genesis { credit_limit: 10, ..create_genesis(0) }, 2);
         let [first, second] = [1, 2].map(|amount| {
-            let mut group = stall.clone();
-            let transfer = Transfer::new(AccountId(1), amount, TransferDetails::default());
-            group.submit_operation(FOUNDER, Operation::Transfer(transfer)).unwrap();
+            let mut group = kitty.clone();
+            group.submit_operation(FOUNDER, Operation::new_transfer(AccountId(1), amount)).unwrap();
             group.certify_checkpoint();
-            group
+            group.export_statement()
         });
-        let proof = first.build_proof(position, first.ledger.get_checkpointed_length()).unwrap();
-        let partial = first.export_statement();
-        let complete =
-            partial.clone().with_member_payments(vec![(position, first.log[position as usize].clone(), proof)]);
-        assert!(try_replace(&stall.export_statement(), &partial) && try_replace(&partial, &complete));
-        assert!(!try_replace(&complete, &partial));
-        assert!(!try_replace(&partial, &second.export_statement()));
+        assert!(try_replace(&kitty.export_statement(), &first));
+        assert!(!try_replace(&first, &second));
+    }
+
+    #[test]
+    fn statement_is_not_replaced_by_one_that_omits_a_known_stall() {
+        let (name, seed) = ("Tacos".parse().unwrap(), derive_seed("vendor", 0));
+        let identity = VendorIdentity::issue(name, Currency::default(), 10, seed, &derive_key(AccountId(9)));
+        let stalls = [0, 1].map(|index| identity.sign_stall(create_genesis(index), None));
+        let unsigned = Statement::from_genesis(stalls[0].clone());
+        let [short, long] =
+            [1, 2].map(|count| unsigned.clone().sign_known_stalls(&stalls[..count], 0, &seed.to_secret_key()));
+        assert!(try_replace(&unsigned, &short) && try_replace(&short, &long));
+        assert!(!try_replace(&long, &short) && !try_replace(&short, &unsigned));
+    }
+
+    #[test]
+    fn parties_only_receipt_never_shows_a_whole_account() {
+        for (version, is_refused) in [(GroupVersion::V3, true), (GroupVersion::V4, false)] {
+            let mut kitty = TestGroup::new(Genesis { version, ..create_genesis(0) });
+            let (position, party) = (kitty.log.len() as u64, kitty.join_by_invite());
+            kitty.run_block();
+            (0..120).for_each(|_| _ = kitty.join_by_invite());
+            (0..33).for_each(|_| drop(kitty.run_block()));
+            kitty.certify_checkpoint();
+            assert!(kitty.ledger.is_archived(party));
+            let result = remove_statement(&Proof::Receipt(Box::new(kitty.export_receipt(position))).to_json());
+            assert_eq!(result.is_err(), is_refused, "{version:?}");
+            assert!(is_refused || !result.unwrap().unwrap().contains("balance"));
+        }
     }
 }

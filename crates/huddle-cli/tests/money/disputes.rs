@@ -14,7 +14,7 @@ async fn issue_tickets(operator: &Operator, amounts: &str) -> Vec<CsvRow> {
 }
 
 #[tokio::test]
-async fn tills_statement_exempts_a_payment_between_honest_customers_from_a_dispute() {
+async fn payment_between_honest_customers_bears_no_dispute() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     operator.write_file("applications.csv", "name\nTacos\n");
     operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
@@ -31,6 +31,10 @@ async fn tills_statement_exempts_a_payment_between_honest_customers_from_a_dispu
         if till_name == "second" {
             payee.run_line(format!("join {code} --name Bea")).await;
             payer.run_line(format!("join {code} --name Ada")).await;
+            let status = payer.run_line("status").await;
+            let [group_id, key] = ["group_id", "key"].map(|field| status[field].as_str().unwrap());
+            let line = format!("issuer top-up 30 --group {group_id} --account {key} --key issuer.key");
+            payer.run_line(format!("top-up {}", operator.run_text(line).await)).await;
             payer.run_line("pay Bea 30").await;
         }
         till.run_line("dissolve").await;

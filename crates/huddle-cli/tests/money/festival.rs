@@ -41,7 +41,9 @@ async fn festival_settles_to_the_amounts_paid() {
     tokio::join!(run_stalls(&operator, &network, &tickets), run_kitty(&operator, &network));
 
     let command = format!("settle statements --issuer {} --tickets tickets.csv", operator.issuer);
-    let summary = operator.run_text(format!("{command} --stalls stalls.csv --output settlement")).await;
+    let summary =
+        operator.run_command(format!("{command} --stalls stalls.csv --output settlement")).await.expect_text(3);
+    assert!(summary.trim_end().lines().last().unwrap().starts_with("NOT CLOSED \"Crepes\""), "{summary}");
     assert!(summary.starts_with("Settled groups: 4, of which NOT CLOSED: 1."), "{summary}");
     check_payouts(&operator);
     check_tickets(&operator, &tickets).await;
@@ -119,12 +121,12 @@ async fn check_receipt(operator: &Operator, stall: &Stall, customer: &Phone, pos
     operator.run_command(format!("verify receipt.json --group {}", operator.issuer)).await.expect_text(1);
     let settle_receipt =
         async || operator.run_command(format!("settle receipt.json --issuer {} --json", operator.issuer)).await;
-    assert_eq!(settle_receipt().await.expect_json(0)["currencies"][0]["totals"]["owed"], paid::ADA_TACOS);
+    assert_eq!(settle_receipt().await.expect_json(3)["currencies"][0]["totals"]["owed"], paid::ADA_TACOS);
 
     stall.vendor.run_line(format!("receipt {position} --parties-only --output {}", path.display())).await;
     assert_eq!(operator.run_text("verify receipt.json").await, finding);
     assert!(!std::fs::read_to_string(path).unwrap().contains("balance"));
-    settle_receipt().await.expect_json(3);
+    assert_eq!(settle_receipt().await.expect_json(3)["refused_files"][0]["path"], "receipt.json");
 }
 
 /// Ann holds her own deposit of 100. Ben pays 100 for all three, and Cleo pays 5 for Ben.

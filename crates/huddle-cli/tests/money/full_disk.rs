@@ -139,7 +139,7 @@ async fn till_that_a_full_disk_halted_exports_exactly_its_confirmed_sales() {
         stall.vendor.run_line(format!("{command} --output {}", operator.get_path(file_name).display())).await;
     }
     let line = format!("settle statement.json receipt.json --issuer {} --json", operator.issuer);
-    assert_eq!(operator.run_command(line).await.expect_json(0)["currencies"][0]["totals"]["owed"], confirmed_takings);
+    assert_eq!(operator.run_command(line).await.expect_json(3)["currencies"][0]["totals"]["owed"], confirmed_takings);
     std::fs::remove_file(&volume.filler_path).unwrap();
     wait_for_phase(&stall.vendor, "Tacos", "voting").await;
     wait_until(has_result).await;

@@ -90,7 +90,7 @@ async fn reissue_through_a_symbolic_link_updates_its_target() {
     stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
     std::os::unix::fs::symlink("tickets.csv", operator.get_path("link.csv")).unwrap();
     let key = &operator.read_csv("tickets.csv")[0]["ticket_key"];
-    let line = format!("issuer reissue {key} --key issuer.key --statements Tacos.json --tickets");
+    let line = format!("issuer reissue {key} --key issuer.key --accept-stale --statements Tacos.json --tickets");
     operator.run_text(format!("{line} link.csv")).await;
     assert!(operator.get_path("link.csv").is_symlink());
     assert!(operator.run_command(format!("{line} tickets.csv")).await.stderr.contains("already reissued"));
@@ -211,7 +211,7 @@ async fn concurrent_reissues_with_copies_of_the_key_keep_every_row() {
     let lines = Vec::from_iter(operator.read_csv("tickets.csv")[..8].iter().map(|row| {
         let key = &row["ticket_key"];
         std::fs::copy(operator.get_path("issuer.key"), operator.get_path(&format!("{key}.key"))).unwrap();
-        format!("issuer reissue {key} --key {key}.key --statements Tacos.json --tickets tickets.csv")
+        format!("issuer reissue {key} --key {key}.key --accept-stale --statements Tacos.json --tickets tickets.csv")
     }));
     join_all(lines.iter().map(|line| operator.run_text(line))).await;
     assert_eq!(operator.read_csv("tickets.csv").len(), ORDER_COUNT + lines.len());

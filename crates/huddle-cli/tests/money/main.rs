@@ -9,6 +9,7 @@ mod dissolution;
 mod festival;
 mod full_disk;
 mod issuing;
+mod operator_files;
 mod partial_views;
 mod requests;
 mod retries;

@@ -75,7 +75,10 @@ async fn proof_from_an_interim_settlement_blocks_the_ticket() {
         stall.vendor.run_json(&["statement", "--output", operator.get_path(stall_name).to_str().unwrap()]).await;
         visits.push((stall, customer));
     }
-    operator.run_text(format!("settle Tacos Beer --issuer {} --output interim", operator.issuer)).await;
+    operator
+        .run_command(format!("settle Tacos Beer --issuer {} --output interim", operator.issuer))
+        .await
+        .expect_text(3);
     let proof_path = operator.get_path("interim").join(&operator.read_csv("interim/tickets.csv")[0]["proof"]);
     let (stall, customer) = &visits[0];
     for member in [&stall.vendor, customer] {
@@ -110,7 +113,7 @@ async fn tickets_combine_and_a_refund_is_spent_at_another_stall() {
     ada.run_json(&["ticket", "evidence", "--output", directory.to_str().unwrap()]).await;
     beer.vendor.run_json(&["statement", "--output", directory.join("Beer.json").to_str().unwrap()]).await;
     let report =
-        operator.run_command(format!("settle statements --issuer {} --json", operator.issuer)).await.expect_json(0);
+        operator.run_command(format!("settle statements --issuer {} --json", operator.issuer)).await.expect_json(3);
     let totals = &report["currencies"][0]["totals"];
     assert_eq!([&totals["owed"], &totals["disputed"], &totals["tickets"]["overdraft"]], [6000, 0, 0]);
     assert_eq!(ada.run_line("ticket proofs").await, serde_json::json!([]));
@@ -139,7 +142,7 @@ async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
     let refusal = operator.run_command(format!("{command} --statements Tacos.json")).await.expect_json(1);
     assert!(refusal["error"]["message"].as_str().unwrap().contains(&beer.group_id), "{refusal}");
     save_statement(&beer).await;
-    let command = format!("{command} --statements Tacos.json Beer.json");
+    let command = format!("{command} --statements Tacos.json Beer.json --accept-stale");
     let replacement = operator.run_command(&command).await.expect_json(0);
     assert_eq!(replacement["amount"], 3750);
     operator.run_command(&command).await.expect_json(1);
@@ -152,6 +155,7 @@ async fn lost_ticket_is_reissued_once_and_blocked_without_a_proof() {
     wait_until(async || tacos.vendor.run_line("export --all").await.to_string().contains("ticket_blocked")).await;
     for stall in [&tacos, &beer] {
         assert_eq!(lost.expect_rejection(format!("buy {} 1", stall.code)).await, "ticket_blocked");
+        stall.vendor.run_line("dissolve").await;
         save_statement(stall).await;
     }
 
@@ -174,6 +178,7 @@ async fn settlement_counts_and_names_every_replacement_of_a_ticket() {
     operator.run_text("issuer ticket --csv orders.csv --output first.csv --key issuer.key").await;
     std::fs::copy(operator.get_path("first.csv"), operator.get_path("second.csv")).unwrap();
     let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    stall.vendor.run_line("dissolve").await;
     stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
     let lost_key = &operator.read_csv("first.csv")[0]["ticket_key"];
     let reissue_line = format!("issuer reissue {lost_key} --key issuer.key --statements Tacos.json --tickets");
@@ -218,7 +223,7 @@ async fn each_file_settles_its_sale_after_the_stall_has_lost_its_quorum() {
         for command in ["statement".to_owned(), format!("receipt {position}")] {
             phone.run_line(format!("{command} --output {}", operator.get_path("file.json").display())).await;
             let line = format!("settle file.json --issuer {} --json", operator.issuer);
-            let report = operator.run_command(line).await.expect_json(0);
+            let report = operator.run_command(line).await.expect_json(3);
             std::fs::remove_file(operator.get_path("file.json")).unwrap();
             assert_eq!(report["currencies"][0]["totals"]["owed"], 1200, "{} {command}", phone.name);
         }
@@ -242,7 +247,7 @@ async fn reissue_refuses_a_statement_that_lacks_the_archived_account_of_the_tick
         let chain = stall.select_chain(&genesis.get_initial_roster());
         let statement = Statement::new(genesis.clone(), chain, &snapshot.bytes, archived_accounts).unwrap();
         operator.write_file("stall.json", Proof::Statement(Box::new(statement)).to_json());
-        let options = "--key issuer.key --tickets tickets.csv --statements stall.json --json";
+        let options = "--key issuer.key --tickets tickets.csv --statements stall.json --accept-stale --json";
         operator.run_command(format!("issuer reissue {} {options}", rows[0]["ticket_key"])).await
     };
     assert_eq!(reissue_ticket(&[]).await.expect_json(1)["error"]["code"], "invalid_argument");

@@ -46,22 +46,24 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     staff.run_line("dissolve").await;
     let next_day = staff.run_line(format!("stall open {}", vendor["vendor"])).await;
     assert_eq!(next_day["stall"]["previous_group"], reopened["group_id"]);
-    for (status, file_name) in [(opened, "first.json"), (reopened, "second.json")] {
+    for (status, file_name) in [(opened, "first.json"), (reopened, "second.json"), (next_day, "third.json")] {
         let (group_id, path) = (status["group_id"].as_str().unwrap(), operator.get_path(file_name));
         staff.run_line(format!("statement --group {group_id} --output {}", path.display())).await;
     }
-    let line = format!("settle first.json second.json --issuer {} --vendors vendors.csv --output out", operator.issuer);
+    let line = format!(
+        "settle first.json second.json third.json --issuer {} --vendors vendors.csv --output out",
+        operator.issuer
+    );
     assert!(operator.run_command(line).await.expect_text(3).contains("MISSING \"Crepes\""));
     let payouts = operator.read_csv("out/payouts.csv");
     let payouts: Vec<_> = payouts.iter().filter(|row| row["kind"] == "vendor").collect();
     let rows: Vec<_> = payouts.iter().map(|row| [&row["name"], &row["key"], &row["owed"]]).collect();
     assert_eq!(rows, [["Tacos", &vendor["vendor_key"], "14.00"]]);
 
-    let options =
-        "--key issuer.key --tickets tickets.csv --statements first.json second.json --vendors vendors.csv --json";
+    let options = "--key issuer.key --tickets tickets.csv --statements first.json second.json third.json --vendors vendors.csv --json";
     let refusal =
         operator.run_command(format!("issuer reissue {} {options}", ticket["ticket_key"])).await.expect_json(1);
-    assert_eq!(refusal["error"]["message"], "--statements has no statement of \"Crepes\"");
+    assert!(refusal["error"]["message"].as_str().unwrap().contains("from the staff of \"Crepes\""), "{refusal}");
 }
 
 #[tokio::test]

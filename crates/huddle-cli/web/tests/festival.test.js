@@ -172,7 +172,10 @@ test("the operator pays the vendor for both stalls from the statements that the 
   await waitForItem(sam, "Balances", "Tia’s Tacos", "The operator pays 4.00 EUR");
   await saveScreenshot(sam, "stall-statement");
   const paths = [await downloadFile(sam, "Save the statement"), await downloadFile(sam, "Save the earlier statement")];
-  const settlement = JSON.parse(await runCommand("settle", ...paths, "--issuer", issuer, "--json"));
+  // The stall of the lost till is not closed.
+  const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--json").catch((error) => error);
+  assert.equal(failure.code, 3);
+  const settlement = JSON.parse(failure.stdout);
   /** @type {{key: string, name: string, amount: number, is_vendor: boolean}[]} */
   const payouts = settlement.currencies[0].payouts;
   assert.deepEqual(

@@ -49,7 +49,7 @@ test("a ticket that its replacement blocks counts for nothing", async (context) 
   await customer.runLine(`buy ${code} 15`);
   const path = join(till.dataDirectory, "statement.json");
   await till.runLine(`statement --output=${path}`);
-  const output = await issueCode("reissue", ticket, "--tickets", ticketsPath, "--statements", path);
+  const output = await issueCode("reissue", ticket, "--tickets", ticketsPath, "--accept-stale", "--statements", path);
   const page = await customer.openWallet();
   await pasteCode(page, "Add a prepaid ticket", /huddle-replacement:\S+/.exec(output)?.[0] ?? "");
   const row = await waitForItem(page, "Your tickets", "blocked or was replaced");

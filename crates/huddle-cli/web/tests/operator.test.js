@@ -115,7 +115,7 @@ test("the operator reissues a lost phone's remainder, and the replacement blocks
     paths.push(await downloadFile(till, "Save the statement"));
     await clickButton(till, "Close");
   }
-  const output = await issueCode("reissue", boTicket, ...fileOptions, "--statements", ...paths);
+  const output = await issueCode("reissue", boTicket, ...fileOptions, "--accept-stale", "--statements", ...paths);
   assert.match(output, /can spend at most 26\.00 EUR more/);
   await pasteCode(newPhone, "Add a prepaid ticket", /huddle-replacement:\S+/.exec(output)?.[0] ?? "");
   await newPhone.getByText("Left on your ticket26.00 EUR").waitFor();
@@ -136,6 +136,6 @@ test("settlement pays each vendor its sales, and accuses nobody", async () => {
     paths.push(await downloadFile(staff, "Save the statement"));
   }
   const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions);
-  for (const line of ["Tacos 44.20", "Coffee 19.00", "replacement tickets 26.00", "on tickets 24.80", "Overdrawn 0.00"])
+  for (const line of ["Tacos 44.20", "Coffee 19.00", "replacement tickets 26.00", "provisional 24.80", "Overdrawn 0.00"])
     assert.ok(output.replace(/ +/g, " ").includes(`${line} EUR`), output);
 });

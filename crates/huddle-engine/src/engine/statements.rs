@@ -5,7 +5,7 @@ mod durable_prefix;
 
 use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, Tail, merkle};
 use huddle_store::{Direction, Result as StoreResult};
-use huddle_types::{AccountId, ArchivedAccount, Genesis, Instant, Item, LogRecord, Position, RecordBody};
+use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
 use crate::tables::VENDOR_SEED;
@@ -21,21 +21,16 @@ pub(super) struct Certification {
 }
 
 impl Engine {
-    /// Like [`Self::export_statement_with_stalls`], for a device that knows no other stall of this group's vendor.
-    pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
-        self.export_statement_with_stalls(now, &[])
-    }
-
     /// Returns the statement of every entry that this node knows to be final. It needs no contact with the group.
     ///
     /// Until a returning node is current, it omits the entries that it has fetched since. Only a stall's `file` has them,
     /// because settlement pays for the sales in it, and the till may never return.
     ///
-    /// If the store holds the vendor's key, that signs the `file` and lists the vendor's stalls among `known_stalls`.
-    pub fn export_statement_with_stalls(&mut self, now: Instant, known_stalls: &[Genesis]) -> Result<StatementView> {
+    /// If the store holds the vendor's key, that signs the `file` and lists the vendor's stalls among [`Self::get_known_stalls`].
+    pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
         self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
-        let view = self.export_durable_state(|engine| engine.build_statement_view(true, known_stalls))?;
+        let view = self.export_durable_state(Self::build_statement_view)?;
         if self.is_caught_up() || view.log_length == self.report.head.length {
             return Ok(view);
         }
@@ -52,24 +47,18 @@ impl Engine {
     /// Keeps the statement of a returning node, before its first input can extend the ledger.
     pub(super) fn retain_reported_statement(&mut self) {
         if !self.is_caught_up() && self.report.retained_statement.is_none() {
-            // Only a stall has member payments, and its retained `file` is never exported.
-            let view = self.export_durable_state(|engine| engine.build_statement_view(false, &[]));
+            let view = self.export_durable_state(Self::build_statement_view);
             self.report.retained_statement = Some(view.ok());
         }
     }
 
-    fn build_statement_view(&mut self, has_member_payments: bool, known_stalls: &[Genesis]) -> Result<StatementView> {
+    fn build_statement_view(&mut self) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
         let mut statement = self.build_statement(&self.store.list_archived_accounts()?)?;
         // Former staff that has returned as a customer signs too.
         if let Some(seed) = self.store.get_row(&VENDOR_SEED, &())? {
-            statement = statement.sign_known_stalls(known_stalls, self.get_wall_time_ms(), &seed.to_secret_key());
-        }
-        // Settlement withholds a double draw from any payment that it cannot trace to its payer. The statement's events
-        // show those after the checkpoint.
-        if has_member_payments {
             statement =
-                statement.fill_member_payments(self.store.prove_member_payments(self.get_certified_length())?)?;
+                statement.sign_known_stalls(self.get_known_stalls(), self.get_wall_time_ms(), &seed.to_secret_key());
         }
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));

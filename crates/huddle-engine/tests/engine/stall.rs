@@ -165,29 +165,3 @@ fn roster_grows_only_with_four_staff_devices_that_are_present_together() {
     network.run_without_devices(&[1, 3], 60);
     assert_eq!(network.list_ordering_voters(2, &[1, 3]), [0, 2, 4, 5]);
 }
-
-#[test]
-fn statement_proves_a_member_payment_after_thousands_of_small_ones() {
-    const PAYMENT_COUNT: usize = 3000;
-    let mut network = Network::default();
-    network.add_device(MemoryDisk::new(), |config, store, now| {
-        let issuer = Some(derive_key(99).get_public_key());
-        let settings = huddle_engine::GroupSettings { issuer, credit_limit: 1_000_000, ..Default::default() };
-        let group = NewGroup::new(&config, settings)?;
-        Engine::create(config, store, group, now)
-    });
-    network.add_member();
-    for index in 1..PAYMENT_COUNT {
-        network.submit_transfer(0, &index.to_string(), 1, 1);
-        network.run_for(Duration::from_millis(10));
-    }
-    network.complete_transfer(0, "last", 1, 3000);
-    // An export requests a checkpoint.
-    network.devices[0].engine.export_statement(network.now).unwrap();
-    network.run_for(Duration::from_secs(30));
-    let view = network.devices[0].engine.export_statement(network.now).unwrap();
-    assert_eq!(view.uncertified_entry_count, 0);
-    let statement = crate::settlement::verify_file(&view.file).unwrap();
-    let payments = statement.iter_proven_records().filter_map(|(_, record)| record.as_member_payment());
-    assert_eq!(payments.count(), PAYMENT_COUNT);
-}

@@ -1,8 +1,8 @@
-//! A customer's file is paid, and does not hide that the staff's statement is missing.
+//! Settlement and a replacement need a final statement of every stall that any file names, and one from each vendor.
 
 use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
-use huddle_settlement::MissingEvidence;
-use huddle_types::{Admission, Join};
+use huddle_settlement::{MissingEvidence, SourceId};
+use huddle_types::{GroupId, GroupVersion, TicketRevocation};
 
 use super::*;
 
@@ -11,10 +11,29 @@ fn create_vendor_terms() -> Terms {
     Terms { vendors: vec![Vendor { key: tacos.get_key(), name: tacos.name }], ..create_terms() }
 }
 
-/// Returns the leftover of ticket 0, whose value is 50.
-fn compute_leftover(files: &[&VerifiedStatement], terms: &Terms) -> Result<Amount, MissingEvidence> {
+fn settle_files(files: &[&VerifiedStatement], terms: &Terms) -> Settlement {
+    settle(files.iter().copied().cloned().collect(), terms)
+}
+
+fn list_stale_ids(settlement: &Settlement) -> Vec<SourceId> {
+    settlement.stale_sources.iter().map(|source| source.id).collect()
+}
+
+fn list_absent_stalls(settlement: &Settlement) -> Vec<GroupId> {
+    let absent = settlement.withheld_groups.iter().filter(|each| each.reason == WithholdingReason::NoStatement);
+    absent.map(|each| each.group).collect()
+}
+
+/// Returns the leftover of ticket 0, whose value is 50, and the sources that may have drawn more.
+fn compute_leftover(files: &[&VerifiedStatement], terms: &Terms) -> Result<(Amount, Vec<SourceId>), MissingEvidence> {
     let statements = files.iter().copied().cloned().collect();
-    compute_remainder(statements, terms.clone(), &issue_ticket(0, 50).ticket).map(|remainder| remainder.leftover)
+    let remainder = compute_remainder(statements, terms.clone(), &issue_ticket(0, 50).ticket)?;
+    Ok((remainder.leftover, remainder.stale_sources.iter().map(|source| source.id).collect()))
+}
+
+fn block_ticket(stall: &mut TestGroup, index: u64) {
+    let revocation = TicketRevocation::sign(issue_ticket(index, 50).ticket.key, &derive_operator_key());
+    stall.carry_item(Item::RevokeTicket(Box::new(revocation)));
 }
 
 /// Returns a customer's statement and the receipt of its purchase of 5. Ticket 0 then pays 40.
@@ -30,20 +49,29 @@ fn export_early_files(stall: &mut TestGroup) -> [VerifiedStatement; 2] {
 
 #[test]
 fn customer_file_is_paid_and_its_vendor_is_reported_as_missing() {
-    let (mut stall, terms) = (open_stall(0), create_vendor_terms());
-    let staff = stall.join_by_invite();
-    for file in export_early_files(&mut stall) {
-        let settlement = settle(vec![file.clone()], &terms);
-        assert_eq!((list_payouts(&settlement), &settlement.missing_vendors), (vec![("Tacos", 5, 0)], &terms.vendors));
-        assert_eq!(compute_leftover(&[&file], &terms), Err(MissingEvidence::StaffStatement(*file.group())));
-        for exporter in [FOUNDER, staff] {
-            assert_eq!(compute_leftover(&[&file, &export_statement(&mut stall, exporter)], &terms), Ok(10));
+    for version in [GroupVersion::V4, GroupVersion::V5] {
+        let (mut stall, terms) = (open_stall_with_rules(0, (version, false)), create_vendor_terms());
+        let staff = stall.join_by_invite();
+        let files = export_early_files(&mut stall);
+        close_group(&mut stall, FOUNDER);
+        for file in files {
+            let settlement = settle_files(&[&file], &terms);
+            assert_eq!(
+                (list_payouts(&settlement), &settlement.missing_vendors),
+                (vec![("Tacos", 5, 0)], &terms.vendors)
+            );
+            assert_eq!(compute_leftover(&[&file], &terms), Err(MissingEvidence::Vendor(terms.vendors[0].name.clone())));
+            for exporter in [FOUNDER, staff] {
+                let files = [&file, &export_statement(&mut stall, exporter)];
+                assert_eq!(compute_leftover(&files, &terms), Ok((10, vec![])));
+                assert!(settle_files(&files, &terms).is_complete());
+            }
         }
     }
 }
 
 #[test]
-fn customer_file_does_not_replace_the_statement_of_a_reopened_parallel_or_registered_stall() {
+fn open_file_does_not_complete_a_reopened_parallel_or_registered_stall() {
     let mut stall = open_stall(0);
     let ([file, _], group) = (export_early_files(&mut stall), *stall.ledger.group());
     let closing_file = close_group(&mut stall, AccountId(2));
@@ -52,17 +80,74 @@ fn customer_file_does_not_replace_the_statement_of_a_reopened_parallel_or_regist
         [(Some(group), create_terms()), (None, create_vendor_terms()), (None, registered_terms)]
     {
         let genesis = issue_identity("Tacos").sign_stall(create_genesis(1), previous_group);
-        let other = export_statement(&mut TestGroup::new(genesis), FOUNDER);
-        assert_eq!(compute_leftover(&[&other, &file], &terms), Err(MissingEvidence::StaffStatement(group)));
-        assert_eq!(compute_leftover(&[&other, &closing_file], &terms), Ok(10));
+        let other = close_group(&mut TestGroup::new(genesis), FOUNDER);
+        assert_eq!(compute_leftover(&[&other, &file], &terms), Ok((50, vec![SourceId::Stall(group)])));
+        assert_eq!(compute_leftover(&[&other, &closing_file], &terms), Ok((10, vec![])));
+        assert!(!settle_files(&[&other, &file], &terms).is_complete());
+        assert!(settle_files(&[&other, &closing_file], &terms).is_complete());
     }
 }
 
 #[test]
 fn closing_statement_of_a_customer_does_not_hide_a_vendor_that_may_have_a_later_stall() {
     let (mut stall, terms) = (open_stall(0), create_vendor_terms());
+    let leaver_file = export_statement(&mut stall, FOUNDER);
     let customer = spend_ticket(&mut stall, &issue_ticket(1, 5), FOUNDER);
-    assert_eq!(settle(vec![close_group(&mut stall, customer)], &terms).missing_vendors, terms.vendors);
+    let closing_file = close_group(&mut stall, customer);
+    assert_eq!(settle_files(&[&closing_file], &terms).missing_vendors, terms.vendors);
+    let settlement = settle_files(&[&closing_file, &leaver_file], &terms);
+    assert_eq!(list_stale_ids(&settlement), [SourceId::Vendor(terms.vendors[0].key)]);
+}
+
+/// Bug 285.
+#[test]
+fn every_stall_in_the_union_of_the_known_stalls_is_expected() {
+    let mut stalls = [0, 1, 2, 3].map(open_stall);
+    let genesis_records = stalls.each_ref().map(|stall| stall.ledger.genesis().clone());
+    let files = stalls.each_mut().map(|stall| close_group(stall, FOUNDER));
+    let [first, second] =
+        [0, 1].map(|index| export_vendor_statement(&stalls[index], &genesis_records[index + 2..][..1], 0));
+    let mut expected = [*files[2].group(), *files[3].group()];
+    expected.sort();
+    for terms in [create_terms(), create_vendor_terms()] {
+        assert_eq!(list_absent_stalls(&settle_files(&[&first, &second], &terms)), expected);
+        assert_eq!(compute_leftover(&[&first, &second], &terms), Err(MissingEvidence::Stall(expected[0])));
+        assert!(settle_files(&[&first, &second, &files[2], &files[3]], &terms).is_complete());
+    }
+}
+
+#[test]
+fn stall_that_the_ledger_lists_is_expected_from_a_customers_file() {
+    let (mut stall, other) = (open_stall(0), open_stall(1));
+    stall.carry_item(Item::ListStall(Box::new(other.ledger.genesis().clone())));
+    let [file, _] = export_early_files(&mut stall);
+    assert_eq!(list_absent_stalls(&settle_files(&[&file], &create_terms())), [*other.ledger.group()]);
+}
+
+#[test]
+fn open_statement_of_an_archives_staff_is_named_and_completes_only_a_provisional_settlement() {
+    let mut stall = open_stall_with_rules(0, (GroupVersion::V4, false));
+    let ([customer_file, _], group) = (export_early_files(&mut stall), *stall.ledger.group());
+    let file = export_statement(&mut stall, FOUNDER);
+    let settlement = settle_files(&[&file], &create_vendor_terms());
+    assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), (true, false));
+    assert_eq!(list_stale_ids(&settlement), [SourceId::Stall(group)]);
+    assert_eq!(compute_leftover(&[&file], &create_vendor_terms()), Ok((10, vec![SourceId::Stall(group)])));
+    assert!(!settle_files(&[&file], &Terms { ended_at_ms: Some(0), ..create_vendor_terms() }).is_complete());
+    assert!(!settle_files(&[&customer_file], &create_terms()).is_complete());
+}
+
+/// Bug 288.
+#[test]
+fn lost_stall_needs_no_file() {
+    let lost_group = *open_stall(0).ledger.group();
+    let genesis = issue_identity("Tacos").sign_stall(create_genesis(1), Some(lost_group));
+    let file = close_group(&mut TestGroup::new(genesis), FOUNDER);
+    assert_eq!(compute_leftover(&[&file], &create_vendor_terms()), Err(MissingEvidence::Stall(lost_group)));
+    let terms = Terms { lost_groups: [lost_group, GroupId([7; 32])].into(), ..create_vendor_terms() };
+    assert_eq!(compute_leftover(&[&file], &terms), Ok((50, vec![])));
+    let settlement = settle_files(&[&file], &terms);
+    assert_eq!((settlement.is_complete(), settlement.lost_stalls), (true, vec![lost_group]));
 }
 
 #[test]
@@ -70,13 +155,13 @@ fn customer_file_counts_as_the_statement_of_a_lost_stall() {
     let mut stall = open_stall(0);
     export_early_files(&mut stall);
     let terms = Terms { lost_groups: [*stall.ledger.group()].into(), ..create_vendor_terms() };
-    assert_eq!(compute_leftover(&[&export_statement(&mut stall, AccountId(2))], &terms), Ok(10));
+    assert_eq!(compute_leftover(&[&export_statement(&mut stall, AccountId(2))], &terms), Ok((10, vec![])));
 }
 
 #[test]
-fn ticket_evidence_of_staff_counts_as_the_statement_only_if_it_is_closed() {
-    let (mut stall, terms) = (open_stall(0), create_vendor_terms());
-    let (staff, group) = (stall.join_by_invite(), *stall.ledger.group());
+fn old_ticket_evidence_of_staff_counts_as_the_vendors_only_if_it_is_closed() {
+    let (mut stall, terms) = (open_stall_with_rules(0, (GroupVersion::V4, false)), create_vendor_terms());
+    let staff = stall.join_by_invite();
     let export_evidence = |stall: &TestGroup| {
         let file = Proof::Statement(Box::new(stall.export_statement().sign(&derive_key(staff)))).to_json();
         let file = mark_ticket_evidence(&file).unwrap();
@@ -86,18 +171,16 @@ fn ticket_evidence_of_staff_counts_as_the_statement_only_if_it_is_closed() {
     let open_evidence = export_evidence(&stall);
     export_early_files(&mut stall);
     close_group(&mut stall, staff);
-    for (proof, expected) in
-        [(open_evidence, Err(MissingEvidence::StaffStatement(group))), (export_evidence(&stall), Ok(10))]
-    {
+    let missing_vendor = MissingEvidence::Vendor(terms.vendors[0].name.clone());
+    for (proof, expected) in [(open_evidence, Err(missing_vendor)), (export_evidence(&stall), Ok((10, vec![])))] {
         let Proof::Statement(file) = proof else { panic!("expected a statement, got {proof}") };
         assert_eq!(compute_leftover(&[&file], &terms), expected);
     }
 }
 
-/// A fix needs the account's earlier role, which the state does not hold.
+/// Bug 701.
 #[test]
-#[should_panic(expected = "bug 701")]
-fn closing_statement_of_former_staff_that_is_a_customer_counts_as_the_vendors() {
+fn file_is_the_vendors_exactly_if_the_vendors_key_signed_it() {
     let (mut stall, terms) = (open_stall(0), create_vendor_terms());
     let staff = stall.join_by_invite();
     stall.submit_operation(staff, Operation::Leave).unwrap();
@@ -106,6 +189,61 @@ fn closing_statement_of_former_staff_that_is_a_customer_counts_as_the_vendors() 
     stall
         .submit_operation(staff, Operation::Join(Box::new(Join { name: "staff".parse().unwrap(), admission })))
         .unwrap();
-    let settlement = settle(vec![close_group(&mut stall, staff)], &terms);
-    assert_eq!(settlement.missing_vendors, [], "bug 701: the statement counts as a customer's file");
+    close_group(&mut stall, staff);
+    let vendor_key = issue_identity("Tacos").seed.to_secret_key();
+    let [till_file, former_staff_file] = [FOUNDER, staff].map(|id| stall.export_statement().sign(&derive_key(id)));
+    let settle_file = |file: Statement| settle(vec![file.verify(&DirectVerifier).unwrap()], &terms);
+    assert!(settle_file(former_staff_file.sign_known_stalls(&[], 0, &vendor_key)).is_complete());
+    assert_eq!(settle_file(till_file).missing_vendors, terms.vendors);
+}
+
+/// Bug 802.
+#[test]
+fn open_stall_is_stale_for_a_replacement_until_it_shows_that_tickets_block() {
+    let (mut stall, terms) = (open_stall(0), create_vendor_terms());
+    let stale_ids = vec![SourceId::Stall(*stall.ledger.group())];
+    let early_file = export_statement(&mut stall, FOUNDER);
+    assert_eq!(compute_leftover(&[&early_file], &terms), Ok((50, stale_ids.clone())));
+    export_early_files(&mut stall);
+    block_ticket(&mut stall, 1);
+    assert_eq!(compute_leftover(&[&export_statement(&mut stall, FOUNDER)], &terms), Ok((10, stale_ids.clone())));
+    block_ticket(&mut stall, 0);
+    let file = export_statement(&mut stall, FOUNDER);
+    assert_eq!(compute_leftover(&[&early_file, &file], &terms), Ok((10, vec![])));
+    assert_eq!(list_stale_ids(&settle_files(&[&file], &terms)), stale_ids);
+}
+
+#[test]
+fn closed_copy_of_the_till_does_not_complete_the_history_that_is_open() {
+    let mut stall = open_stall(0);
+    let mut copy = stall.clone();
+    spend_ticket(&mut stall, &issue_ticket(1, 5), FOUNDER);
+    (2..9).for_each(|index| _ = spend_ticket(&mut copy, &issue_ticket(index, 5), FOUNDER));
+    let files = [&export_statement(&mut stall, FOUNDER), &close_group(&mut copy, FOUNDER)];
+    assert_eq!(compute_leftover(&files, &create_terms()), Ok((50, vec![SourceId::Stall(*stall.ledger.group())])));
+}
+
+#[test]
+fn open_group_that_the_operator_does_not_accept_is_not_stale() {
+    let outsider_genesis = Genesis { issuer: derive_operator_key().get_public_key(), ..create_genesis(1) };
+    let outsider_file = export_statement(&mut TestGroup::new(outsider_genesis), FOUNDER);
+    let files = [&close_group(&mut open_stall(0), FOUNDER), &outsider_file];
+    assert!(settle_files(&files, &create_vendor_terms()).is_complete());
+    assert!(settle_files(&[&outsider_file], &Terms::default()).is_complete());
+}
+
+/// Bug 803: the vendor exports its first stall at time 1000, and may then open a second.
+#[test]
+fn leftovers_are_final_only_if_each_vendor_exported_after_the_event() {
+    let mut stall = open_stall(0);
+    export_early_files(&mut stall);
+    close_group(&mut stall, FOUNDER);
+    let file = export_vendor_statement(&stall, &[], 1000);
+    for (ended_at_ms, expected) in [(None, (true, false)), (Some(1001), (false, false)), (Some(1000), (true, true))] {
+        let settlement = settle_files(&[&file], &Terms { ended_at_ms, ..create_vendor_terms() });
+        assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), expected, "{ended_at_ms:?}");
+    }
+    let unlisted_vendor_terms =
+        Terms { ended_at_ms: Some(0), registered_groups: [*file.group()].into(), ..create_terms() };
+    assert!(!settle_files(&[&file], &unlisted_vendor_terms).are_leftovers_final);
 }

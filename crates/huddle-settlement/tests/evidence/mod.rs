@@ -1,6 +1,8 @@
 //! More evidence never loses a proven sale, and nobody's file moves another's money.
 
 mod balance_tally;
+mod double_draws;
+mod holds;
 mod missing_statements;
 mod tally;
 mod unproven;
@@ -11,17 +13,30 @@ use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, der
 use huddle_ledger::{Statement, VerifiedStatement};
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
 use huddle_types::{
-    AccountId, Admission, Amount, BearerTicket, Currency, DirectVerifier, Genesis, InviteSecret, Item, Join, Memo,
-    Operation, Position, TopUp, Transfer, TransferDetails,
+    AccountId, Admission, Amount, BearerTicket, Currency, DirectVerifier, Genesis, GroupVersion, InviteSecret, Item,
+    Join, Memo, Operation, Position, TopUp, Transfer, TransferDetails,
 };
 
 use crate::{create_terms, derive_operator_key, issue_identity, list_payouts};
 
+fn open_stall_with_rules(index: u64, (version, can_ticket_holders_vote): (GroupVersion, bool)) -> TestGroup {
+    let mut genesis = Genesis { version, ..create_genesis(index.into()) };
+    genesis.created_ms += index;
+    genesis.extension.can_ticket_holders_vote = can_ticket_holders_vote;
+    TestGroup::new(issue_identity("Tacos").sign_stall(genesis, None))
+}
+
 fn open_stall(index: u64) -> TestGroup {
-    let genesis = create_genesis(index.into());
-    TestGroup::new(
-        issue_identity("Tacos").sign_stall(Genesis { created_ms: genesis.created_ms + index, ..genesis }, None),
-    )
+    open_stall_with_rules(index, (GroupVersion::V5, false))
+}
+
+/// Opens a stall in which a draw can pay a customer.
+fn open_old_stall(index: u64) -> TestGroup {
+    open_stall_with_rules(index, (GroupVersion::V4, false))
+}
+
+fn transfer_amount(group: &mut TestGroup, [payer, payee]: [AccountId; 2], amount: Amount) {
+    group.submit_operation(payer, Operation::new_transfer(payee, amount)).unwrap();
 }
 
 fn issue_ticket(index: u64, value: Amount) -> BearerTicket {
@@ -104,7 +119,18 @@ fn export_statement(group: &mut TestGroup, exporter: AccountId) -> VerifiedState
     if !group.ledger.is_dissolved() {
         group.certify_checkpoint();
     }
-    group.export_statement().sign(&derive_key(exporter)).verify(&DirectVerifier).unwrap()
+    let (statement, genesis) = (group.export_statement().sign(&derive_key(exporter)), group.ledger.genesis());
+    let is_customer = group.ledger.get_account(exporter).is_none_or(|account| account.extension.is_customer);
+    let has_vendor_key = genesis.is_v5() && genesis.extension.vendor.is_some() && !is_customer;
+    let vendor_key = issue_identity("Tacos").seed.to_secret_key();
+    let statement = if has_vendor_key { statement.sign_known_stalls(&[], 0, &vendor_key) } else { statement };
+    statement.verify(&DirectVerifier).unwrap()
+}
+
+/// Returns the statement at the last checkpoint from a staff device that knows `stalls`.
+fn export_vendor_statement(stall: &TestGroup, stalls: &[Genesis], exported_at_ms: u64) -> VerifiedStatement {
+    let vendor_key = issue_identity("Tacos").seed.to_secret_key();
+    stall.export_statement().sign_known_stalls(stalls, exported_at_ms, &vendor_key).verify(&DirectVerifier).unwrap()
 }
 
 /// Returns the statement in a receipt of the active account `exporter`, which holds no archived account.
@@ -168,18 +194,18 @@ fn remainder_is_refused_exactly_for_the_tickets_of_missing_accounts() {
 }
 
 #[test]
-fn accomplice_of_a_double_spender_bears_the_dispute_in_whichever_stall_it_is_paid() {
-    for pays_accomplice in [[true, true], [true, false], [false, true]] {
+fn accomplice_of_a_double_spender_is_not_paid_in_whichever_old_stall_it_received_the_value() {
+    for (pays_accomplice, expected) in [([true, true], (50, 0)), ([true, false], (100, 0)), ([false, true], (100, 0))] {
         let statements = [0, 1].map(|index| {
-            let mut stall = open_stall(index);
+            let mut stall = open_old_stall(index);
             let accomplice = spend_ticket(&mut stall, &issue_ticket(index, 50), FOUNDER);
             let payee = if pays_accomplice[index as usize] { accomplice } else { FOUNDER };
             spend_ticket(&mut stall, &issue_ticket(9, 50), payee);
             close_group(&mut stall, FOUNDER)
         });
-        let takings = statements.iter().map(|statement| i128::from(statement.list_accounts()[0].balance)).sum();
         let settlement = settle_checked(&statements);
-        assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), (takings, 150 - takings));
+        assert_eq!((sum_payouts(&settlement, true), sum_payouts(&settlement, false)), expected);
+        assert!(!settlement.is_complete());
     }
 }
 
@@ -242,7 +268,7 @@ fn receipt_of_a_second_history_that_archived_the_differing_accounts_cancels_no_s
 fn charge_backs_do_not_let_a_vendor_collect_a_ticket_in_each_stall() {
     let (tickets, mut statements) = ([0, 1].map(|index| issue_ticket(index, 50)), Vec::new());
     for index in 0..10 {
-        let mut stall = open_stall(index);
+        let mut stall = open_old_stall(index);
         let mut copy = stall.clone();
         let [first, second] = tickets.each_ref().map(|bearer| stall.join_by_ticket(bearer).unwrap());
         pay_account(&mut stall, [first, second], &tickets[0], 0..50, 50);
@@ -250,7 +276,7 @@ fn charge_backs_do_not_let_a_vendor_collect_a_ticket_in_each_stall() {
         statements.extend([export_statement(&mut stall, second), close_group(&mut copy, first)]);
     }
     let totals = settle_checked(&statements).currencies[0].totals;
-    assert_eq!((totals.owed, totals.disputed, totals.tickets.leftover), (50, 450, 50));
+    assert_eq!((totals.owed, totals.disputed, totals.tickets.leftover), (0, 500, 50));
 }
 
 #[test]

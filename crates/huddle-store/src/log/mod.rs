@@ -6,7 +6,6 @@
 mod chunk;
 mod discard;
 mod history;
-mod member_payments;
 mod packing;
 mod page;
 mod read;
@@ -169,15 +168,11 @@ impl Store {
 
     /// Adds `records`, which are verified and in order, to the stored chunks.
     fn save_records(&mut self, records: Vec<(Position, LogRecord)>) -> Result<()> {
-        let is_stall = self.get_owner()?.genesis.get_takings_account().is_some();
         for (index, new_records) in &records.into_iter().chunk_by(|(position, _)| position / CHUNK_LENGTH) {
             let Chunk(held) = self.database.get_row(&CHUNKS, &index)?.unwrap_or_default();
             let merged = held.into_iter().merge_join_by(new_records, |left, right| left.0.cmp(&right.0));
             let chunk = Chunk(merged.map(|pair| pair.into_left()).collect());
             self.database.put_row(&CHUNKS, &index, &chunk);
-            if is_stall {
-                self.index_member_payments(index, &chunk);
-            }
             let own_count = chunk.0.iter().filter(|(_, record)| self.log.is_own_record(record)).count() as u64;
             if own_count > 0 {
                 self.log.state.own_count += own_count - self.database.get_row(&OWN_COUNTS, &index)?.unwrap_or(0);

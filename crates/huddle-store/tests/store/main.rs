@@ -6,6 +6,5 @@ mod epochs;
 mod faults;
 mod journal;
 mod log;
-mod member_payments;
 mod table_file;
 mod tables;

@@ -1,6 +1,8 @@
 //! Settles the statements collected from devices.
 
+pub mod decisions;
 mod sheets;
+pub mod staleness;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,11 +10,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_ledger::Proof;
-use huddle_settlement::{GroupSettlement, IssuerSettlement, Settlement, Terms, Vendor, read_statements, settle};
-use huddle_types::{BearerTicket, GroupId, PublicKey, VendorIdentity, parse_ticket_text};
+use huddle_settlement::{
+    GroupSettlement, IncompleteReason, IssuerSettlement, Settlement, Terms, TicketHold, Vendor, read_statements, settle,
+};
+use huddle_types::{BearerTicket, GroupId, PublicKey, TimestampMs, VendorIdentity, parse_ticket_text};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
+use self::decisions::{DecisionFile, DecisionsOption, LostStallOption};
+use self::staleness::{describe_lost_stall, describe_stale_source, format_age, parse_time};
 use super::context::Context;
 use super::files::{check_absent, read_sheet, sync_parent_directory, write_file};
 use super::format::{format_account, format_table};
@@ -30,8 +36,8 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
     huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv --output settlement\n\n\
-    The exit status is 3 if a file was refused, a group withheld, a vendor missing or a ticket reissued twice; \
-    everything else is still settled.")]
+    The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, or \
+    a ticket is unlisted, blocked for an unknown cause or reissued twice; everything else is still settled.")]
 pub struct SettleCommand {
     /// Files from `huddle statement` or `huddle receipt`, or directories to search for *.json
     #[arg(required = true)]
@@ -46,9 +52,18 @@ pub struct SettleCommand {
     /// group that took tickets is withheld
     #[arg(long, value_name = "FILE", requires = "issuer")]
     stalls: Option<PathBuf>,
-    /// A file from `huddle issuer ticket --csv`, so that unused tickets are listed too; may be repeated
+    /// A file from `huddle issuer ticket --csv`, so that unused tickets are listed too and any other is reported; may be
+    /// repeated
     #[arg(long, value_name = "FILE", requires = "issuer")]
     tickets: Vec<PathBuf>,
+    /// When the event ended, such as 2027-07-18T23:00+02:00. Each vendor then needs a statement that it saved afterwards;
+    /// until then the leftovers are provisional
+    #[arg(long = "ended-at", value_name = "TIME", value_parser = parse_time, requires = "vendors")]
+    ended_at_ms: Option<TimestampMs>,
+    #[command(flatten)]
+    lost: LostStallOption,
+    #[command(flatten)]
+    decisions: DecisionsOption,
     /// The directory to create for the CSV files, settlement.json and the proofs
     #[arg(long = "output", value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
@@ -77,7 +92,11 @@ impl SettleCommand {
         let refused_files = (unreadable.into_iter().chain(refused))
             .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() })
             .collect();
-        let report = Report { settlement: settle(statements, &terms), refused_files };
+        let mut report = Report { settlement: settle(statements, &terms), refused_files };
+        report.settlement.are_leftovers_final &= report.refused_files.is_empty();
+        if let Some(file) = self.select_decision_file() {
+            self.lost.record_stalls(&report.settlement.lost_stalls, &file);
+        }
         if let Some(directory) = &self.output_directory {
             report.write_directory(directory).with_context(|| format!("cannot write {}", directory.display()))?;
         }
@@ -87,8 +106,23 @@ impl SettleCommand {
         if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
 
+    fn select_decision_file(&self) -> Option<DecisionFile> {
+        let sibling_path = self.decisions.get_path().or(self.tickets.first().map(PathBuf::as_path))?;
+        Some(self.decisions.select_file(sibling_path))
+    }
+
     fn read_terms(&self) -> Result<Terms> {
-        let mut terms = Terms { issuer: self.issuer, ..Terms::default() };
+        if let Some(path) = self.decisions.get_path().filter(|_| self.lost.lost_stalls.is_empty()) {
+            path.metadata().with_context(|| format!("cannot read --decisions {}", path.display()))?;
+        }
+        let decisions = self.select_decision_file().map(|file| file.read_decisions()).transpose()?.unwrap_or_default();
+        let mut terms = Terms {
+            issuer: self.issuer,
+            lost_groups: decisions.lost_stalls.into_iter().chain(self.lost.lost_stalls.iter().copied()).collect(),
+            blocked_tickets: decisions.blocked_tickets,
+            ended_at_ms: self.ended_at_ms,
+            ..Terms::default()
+        };
         if let Some(path) = &self.stalls {
             terms.registered_groups = read_stall_ids(path)?;
         }
@@ -187,7 +221,8 @@ impl Report {
         let Settlement { currencies, groups, .. } = &self.settlement;
         let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
         let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
-        sections.extend(currencies.iter().map(describe_totals));
+        sections.extend(currencies.iter().map(|book| describe_totals(book, self.settlement.are_leftovers_final)));
+        sections.extend(describe_provisional_leftovers(&self.settlement));
         sections.extend(describe_vendor_payouts(currencies));
         let is_unpaid = |group: &&GroupSettlement| {
             currencies.iter().all(|operator| operator.issuer != group.issuer)
@@ -207,13 +242,39 @@ impl Report {
             format!("UNASSIGNED \"{name}\" ({}): the files do not prove who is owed {amount}", group.group)
         }));
         let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
-        let reasons = self.settlement.list_incomplete_reasons().into_iter().map(|reason| reason.to_string());
-        sections.extend(refusals.chain(reasons).reduce(|lines, line| lines + "\n" + &line));
+        let reasons = self.settlement.list_incomplete_reasons().into_iter().map(|reason| match reason {
+            IncompleteReason::Stale(source) => describe_stale_source(source),
+            _ => reason.to_string(),
+        });
+        let blocked = currencies.iter().filter_map(|book| book.sum_held_tickets(|hold| hold == TicketHold::Blocked));
+        let archives = self.settlement.stale_sources.iter().filter(|source| source.is_archive);
+        let notices = (blocked.map(|tickets| format!("BLOCKED by your decision, with no replacement: {tickets}")))
+            .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall))
+            .chain(archives.map(describe_stale_source));
+        sections.extend(refusals.chain(reasons).chain(notices).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
 }
 
-fn describe_totals(settlement: &IssuerSettlement) -> String {
+fn describe_provisional_leftovers(settlement: &Settlement) -> Option<String> {
+    let has_leftover = settlement.currencies.iter().any(|book| book.totals.tickets.leftover > 0);
+    let oldest = settlement.vendor_statements.iter().min_by_key(|each| each.exported_at_ms).map(|each| {
+        format!(
+            " The oldest last statement is that of \"{}\", saved at {}.",
+            each.vendor.name,
+            format_age(each.exported_at_ms)
+        )
+    });
+    (has_leftover && !settlement.are_leftovers_final).then(|| {
+        format!(
+            "The leftovers are PROVISIONAL: do not return them yet, because a stall that no file names may have drawn them. \
+             They are final once the exit status is 0 with --vendors and --ended-at, or with --stalls if there is no vendor.{}",
+            oldest.unwrap_or_default()
+        )
+    })
+}
+
+fn describe_totals(settlement: &IssuerSettlement, are_leftovers_final: bool) -> String {
     let (totals, tickets) = (settlement.totals, settlement.totals.tickets);
     let rows = [
         ("Deposits and top-ups", totals.deposited),
@@ -221,9 +282,12 @@ fn describe_totals(settlement: &IssuerSettlement) -> String {
         ("Owed to vendors and members", totals.owed),
         ("Disputed: drawn twice or of an unknown payee, and not paid", totals.disputed),
         ("Value of tickets", tickets.value),
-        ("Reserved for draws in withheld groups or unproven entries", tickets.reserved),
+        ("Reserved: unsettled draws, unlisted or blocked tickets", tickets.reserved),
         ("Reissued as replacement tickets", tickets.reissued),
-        ("Leftover on tickets", tickets.leftover),
+        (
+            if are_leftovers_final { "Leftover on tickets" } else { "Leftover on tickets, provisional" },
+            tickets.leftover,
+        ),
         ("Overdrawn", tickets.overdraft),
     ];
     format_table(&[], rows.map(|(label, amount)| [label.to_owned(), settlement.currency.format_money(amount)]))

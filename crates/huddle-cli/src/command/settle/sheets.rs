@@ -1,6 +1,6 @@
 //! A settlement's CSV files. Amounts are in major units.
 
-use huddle_settlement::{AccountSettlement, GroupSettlement, Settlement};
+use huddle_settlement::{AccountSettlement, GroupSettlement, Settlement, TicketHold};
 use huddle_types::{Amount, Currency, Name};
 
 use super::PROOF_DIRECTORY_NAME;
@@ -55,6 +55,13 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
                     proof_path.unwrap_or_default(),
                     reissued,
                     ticket.replaced_by.map(|key| key.to_string()).unwrap_or_default(),
+                    match ticket.hold {
+                        None => String::new(),
+                        Some(TicketHold::Unlisted) => "unlisted".to_owned(),
+                        Some(TicketHold::Blocked) => "blocked".to_owned(),
+                        Some(TicketHold::BlockedAt(group)) => format!("blocked at {group}"),
+                    },
+                    if settlement.are_leftovers_final { "final" } else { "provisional" }.to_owned(),
                 ],
             ]
             .concat()
@@ -72,6 +79,8 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
             "proof",
             "reissued",
             "replaced_by",
+            "hold",
+            "leftover_state",
         ],
         rows,
     )

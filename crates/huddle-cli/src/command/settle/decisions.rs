@@ -1,0 +1,118 @@
+//! The file in which the operator's commands record the blocked tickets and the lost stalls.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use huddle_types::{GroupId, PublicKey};
+
+use crate::command::files::{lock_parent_directory, read_file, read_sheet, write_file};
+use crate::command::issuer::parse_id;
+use crate::spreadsheet::encode_sheet;
+
+const DEFAULT_FILE_NAME: &str = "huddle-decisions.csv";
+const HEADER: [&str; 2] = ["decision", "id"];
+const BLOCKED_TICKET: &str = "blocked_ticket";
+const LOST_STALL: &str = "lost_stall";
+
+#[derive(Default)]
+pub struct Decisions {
+    pub blocked_tickets: BTreeSet<PublicKey>,
+    pub lost_stalls: BTreeSet<GroupId>,
+}
+
+#[derive(clap::Args)]
+pub struct DecisionsOption {
+    /// The CSV file that records blocked tickets and lost stalls [default: huddle-decisions.csv beside --key, or for
+    /// `huddle settle` beside the first --tickets]
+    #[arg(long = "decisions", env = "HUDDLE_DECISIONS_FILE", value_name = "FILE")]
+    decisions_file: Option<PathBuf>,
+}
+
+impl DecisionsOption {
+    /// Returns the file of `--decisions`, or else the default one in the directory of `sibling_path`.
+    pub fn select_file(&self, sibling_path: &Path) -> DecisionFile {
+        DecisionFile(self.decisions_file.clone().unwrap_or_else(|| sibling_path.with_file_name(DEFAULT_FILE_NAME)))
+    }
+
+    /// Returns the path of `--decisions`.
+    pub fn get_path(&self) -> Option<&Path> {
+        self.decisions_file.as_deref()
+    }
+}
+
+pub struct DecisionFile(pub PathBuf);
+
+impl DecisionFile {
+    /// Returns no decision if the file does not exist.
+    pub fn read_decisions(&self) -> Result<Decisions> {
+        if !self.0.is_symlink() && !self.0.try_exists()? {
+            return Ok(Decisions::default());
+        }
+        // Deleting a row revokes its decision, and `read_sheet` refuses a file without rows.
+        if String::from_utf8_lossy(&read_file(&self.0)?).trim_start_matches('\u{feff}').trim() == HEADER.join(",") {
+            return Ok(Decisions::default());
+        }
+        read_sheet(&self.0, "decision", |sheet| {
+            let is_block = |text: &str| match text {
+                BLOCKED_TICKET => Ok(true),
+                LOST_STALL => Ok(false),
+                _ => Err(format!("expected {BLOCKED_TICKET} or {LOST_STALL}")),
+            };
+            let (kinds, ids) =
+                (sheet.parse_column("decision", is_block)?, sheet.parse_column("id", parse_id::<GroupId>)?);
+            let mut decisions = Decisions::default();
+            for (is_block, id) in kinds.into_iter().zip(ids) {
+                decisions.blocked_tickets.extend(is_block.then_some(PublicKey(id.0)));
+                decisions.lost_stalls.extend((!is_block).then_some(id));
+            }
+            Ok(decisions)
+        })
+    }
+
+    /// Durably adds `added` to the file, and returns whether that succeeded. A failure only prints a warning, because
+    /// the command's result does not depend on the record.
+    pub fn record_decisions(&self, added: Decisions) -> bool {
+        let result = self.merge_decisions(added);
+        result
+            .map_err(|error| eprintln!("warning: the decision is not recorded: {error:#}; pass --decisions FILE"))
+            .is_ok()
+    }
+
+    fn merge_decisions(&self, added: Decisions) -> Result<()> {
+        let _lock = lock_parent_directory(&self.0);
+        let recorded = self.read_decisions()?;
+        if added.blocked_tickets.is_subset(&recorded.blocked_tickets)
+            && added.lost_stalls.is_subset(&recorded.lost_stalls)
+        {
+            return Ok(());
+        }
+        let blocks =
+            recorded.blocked_tickets.union(&added.blocked_tickets).map(|key| (BLOCKED_TICKET, key.to_string()));
+        let stalls = recorded.lost_stalls.union(&added.lost_stalls).map(|id| (LOST_STALL, id.to_string()));
+        let rows = blocks.chain(stalls).map(|(decision, id)| vec![decision.to_owned(), id]);
+        write_file(&self.0, encode_sheet(&HEADER, rows))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct LostStallOption {
+    /// A stall that no staff device has any more: the files that you have of it, if any, count as all of its sales. The
+    /// decision is recorded for later commands; may be repeated
+    #[arg(long = "lost-stall", value_name = "GROUP_ID", value_parser = parse_id::<GroupId>)]
+    pub lost_stalls: Vec<GroupId>,
+}
+
+impl LostStallOption {
+    /// Records those of the option's stalls that are among `applied_stalls`, and warns of the others.
+    pub fn record_stalls(&self, applied_stalls: &[GroupId], file: &DecisionFile) {
+        let (lost_stalls, unknown): (BTreeSet<_>, _) =
+            self.lost_stalls.iter().partition(|id| applied_stalls.contains(id));
+        for id in unknown {
+            eprintln!("warning: --lost-stall {id} is ignored, because no statement and no --stalls file names it");
+        }
+        if !lost_stalls.is_empty() {
+            file.record_decisions(Decisions { lost_stalls, ..Decisions::default() });
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Describes how old the operator's files are.
+
+use huddle_settlement::StaleSource;
+use huddle_types::{GroupId, TimestampMs};
+use jiff::{SignedDuration, Timestamp};
+
+use crate::spreadsheet::format_time;
+
+/// Parses the value of `--ended-at`.
+pub fn parse_time(text: &str) -> Result<TimestampMs, &'static str> {
+    (text.parse::<Timestamp>().ok().and_then(|time| time.as_millisecond().try_into().ok()))
+        .ok_or("expected a date and a time with its UTC offset, such as 2027-07-18T23:00+02:00")
+}
+
+/// Returns the time in UTC, and how long ago that was.
+pub fn format_age(time_ms: TimestampMs) -> String {
+    let age_s = Timestamp::now().as_second().saturating_sub_unsigned(time_ms / 1000).max(0);
+    format!("{}, {:#} ago", format_time(time_ms), SignedDuration::from_secs(age_s))
+}
+
+pub fn describe_stale_source(source: &StaleSource) -> String {
+    format!("{source}; known until {}", format_age(source.known_until_ms))
+}
+
+pub fn describe_lost_stall(group: &GroupId) -> String {
+    format!("LOST stall {group}, by your decision: sales that no file shows are not deducted from any ticket")
+}
