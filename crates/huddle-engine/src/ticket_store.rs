@@ -44,6 +44,13 @@ struct GroupUse {
     returned: Amount,
 }
 
+impl TicketUsage {
+    /// Counts the offsets below `end` as spent, in groups that are not known.
+    pub fn advance_signed_end(&mut self, end: Amount) {
+        self.signed_end = self.signed_end.max(end);
+    }
+}
+
 impl HeldTicket {
     /// Returns the end of the offsets that are signed for `group`.
     pub(crate) fn get_signed_end_in(&self, group: &GroupId) -> Amount {
@@ -71,14 +78,9 @@ impl HeldTicket {
         self.usage.signed_end
     }
 
-    /// Counts the offsets below `end` as spent, in groups that are not known.
-    pub fn advance_signed_end(&mut self, end: Amount) {
-        self.usage.signed_end = self.usage.signed_end.max(end);
-    }
-
     /// Records that `offsets`, none of which is signed for another group, are signed for `group`.
     pub fn record_range(&mut self, group: GroupId, offsets: Range<Amount>) {
-        self.advance_signed_end(offsets.end);
+        self.usage.advance_signed_end(offsets.end);
         let signed = &mut self.usage.groups.entry(group).or_default().signed;
         let adjacent = signed.extract_if(.., |range| range.start <= offsets.end && offsets.start <= range.end);
         let merged =
@@ -179,9 +181,4 @@ pub trait TicketStore: Send + Sync {
 
     /// Syncs `statement`, the proof file which shows that `group` gave ticket value back. It replaces the group's last.
     fn save_evidence(&self, group: &GroupId, statement: &str) -> Result<()>;
-
-    /// Returns whether the device's key may have paid on another device, with tickets that this store lacks.
-    fn has_imported_key(&self) -> bool {
-        false
-    }
 }

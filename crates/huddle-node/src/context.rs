@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use huddle_engine::{Config, Metrics};
 use huddle_types::{GroupId, SecretKey, TimestampMs, Transmit};
 
-use crate::directory::{DataDirectory, StateDirectory, SubmissionFiles};
+use crate::device_store::DeviceStore;
+use crate::directory::{DataDirectory, StateDirectory};
 use crate::environment::Environment;
 use crate::group::Stalls;
-use crate::stall_files::StallFiles;
 use crate::ticket_file::TicketFile;
 use crate::transport::Transport;
 
@@ -46,8 +46,7 @@ pub(crate) struct Context {
     pub secret_key: SecretKey,
     pub directory: DataDirectory,
     pub state_directory: StateDirectory,
-    pub submission_files: SubmissionFiles,
-    pub stall_files: StallFiles,
+    pub store: Arc<DeviceStore>,
     pub tickets: Arc<TicketFile>,
     pub stalls: Stalls,
     pub transport: Arc<dyn Transport>,

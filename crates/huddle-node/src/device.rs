@@ -1,5 +1,6 @@
 //! One device's groups, and the inputs that drive them.
 
+mod stalls;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,16 +11,15 @@ use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::stores::{OpenError, add_counter};
 use crate::context::Context;
-use crate::directory::{
-    DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, SubmissionFiles, check_existence, load_key, store_key,
-};
+use crate::device_store::DeviceStore;
+use crate::directory::{DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, check_existence, load_key, store_key};
 use crate::environment::{Environment, Worker};
 use crate::error::Result;
 use crate::group::{Group, MIN_PAUSE};
+use crate::migration::migrate_grow_only_files;
 use crate::node::NodeConfig;
 use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
-use crate::stall_files::StallFiles;
 use crate::ticket_file::TicketFile;
 use crate::transport::Transport;
 
@@ -48,7 +48,7 @@ pub struct Device {
     pub(crate) proof_carrier: Mutex<ProofCarrier>,
     /// Locked during a change to the set of running groups.
     pub(crate) is_open: Mutex<bool>,
-    /// Held from the choice of a new stall's `previous_group` until it runs, so that no two stalls name the same one.
+    /// Held while a stall is founded and becomes the current one, so that concurrent calls found only one.
     pub(crate) stall_opening_lock: Mutex<()>,
     /// The groups whose stores did not open because the disk was full.
     groups_awaiting_space: Mutex<BTreeSet<GroupId>>,
@@ -69,21 +69,21 @@ impl Device {
         let has_stored_key = check_existence(&key_path)?;
         let secret_key =
             if has_stored_key { load_key(&key_path)? } else { SecretKey::from_seed(environment.generate_seed()) };
-        let (state_directory, is_first_start) =
-            StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
+        let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
         if !has_stored_key {
-            // If the key were stored before its state directory, a failed start would make it look imported.
             store_key(&key_path, &secret_key)?;
-        } else if is_first_start {
-            TicketFile::record_key_import(&state_directory.get_ticket_counter_path())?;
         }
         let (clock_offset_ms, counters) = Default::default();
-        let tickets = Arc::new(TicketFile::open(&config.data_directory, state_directory.get_ticket_counter_path()));
+        let (state_path, data_path) = (state_directory.get_path(), &config.data_directory);
+        let store = Arc::new(DeviceStore::open(state_path, data_path));
+        let tickets = Arc::new(TicketFile::open(store.clone(), state_path, data_path));
+        if let Err(error) = migrate_grow_only_files(&store, state_path, data_path) {
+            tracing::warn!(%error, "failed to convert the files of an earlier release");
+        }
         let context = Arc::new(Context {
             secret_key,
             directory,
-            submission_files: SubmissionFiles::new(&config.data_directory, &state_directory),
-            stall_files: StallFiles::open(state_directory.get_replica_directories(&config.data_directory)),
+            store,
             state_directory,
             tickets,
             stalls: Default::default(),
@@ -96,7 +96,7 @@ impl Device {
         let group_ids = context.directory.list_group_ids(GroupFile::Store)?;
         let device = Arc::new(Self {
             groups: RwLock::new(group_ids.into_iter().map(|id| (id, Group::new(id, context.clone()))).collect()),
-            proof_carrier: Mutex::new(ProofCarrier::load_blocks(&context.stall_files)),
+            proof_carrier: Mutex::new(ProofCarrier::load_blocks(&context.store)),
             maintenance_worker: context.environment.create_worker("huddle-maintain"),
             context,
             quota_bytes: config.quota_bytes,
@@ -143,6 +143,7 @@ impl Device {
         *self.is_open.lock() = false;
         self.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
         self.context.tickets.close();
+        self.context.store.close();
         if let Err(error) = self.context.directory.release_lock() {
             tracing::warn!(%error, "failed to unlock the data directory");
         }

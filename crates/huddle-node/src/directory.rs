@@ -1,6 +1,5 @@
 //! The data directory, with its lock, the identity key and the files of each group, and the state directory.
 
-use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
@@ -17,7 +16,6 @@ use crate::error::{Error, PathContext, Result};
 pub const KEY_FILE_NAME: &str = "identity.key";
 const LOCK_FILE_NAME: &str = "lock";
 const GROUPS_DIRECTORY_NAME: &str = "groups";
-const SUBMISSIONS_SUFFIX: &str = ".submissions";
 
 /// A file that belongs to one group.
 #[derive(Clone, Copy)]
@@ -146,97 +144,29 @@ impl DataDirectory {
 pub(crate) struct StateDirectory(PathBuf);
 
 impl StateDirectory {
-    /// Creates the directory of `key` in `root`, or in the platform's state directory. Also returns whether it is new.
-    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<(Self, bool)> {
+    /// Creates the directory of `key` in `root`, or in the platform's state directory.
+    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<Self> {
         let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
         let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
-        let is_new = !check_existence(&path)?;
         // A counter that a power loss removed would make an intact store look restored.
         create_directory_durably(&path)?;
-        Ok((Self(path), is_new))
+        Ok(Self(path))
     }
 
-    pub fn get_ticket_counter_path(&self) -> PathBuf {
-        self.0.join("tickets.counter")
+    pub fn get_path(&self) -> &Path {
+        &self.0
     }
 
     pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
         self.0.join(format!("{group_id}.counter"))
     }
-
-    /// Returns the directories of the files that must survive both a restore and a move of `data_directory`.
-    pub fn get_replica_directories(&self, data_directory: &Path) -> [PathBuf; 2] {
-        [self.0.clone(), data_directory.to_owned()]
-    }
 }
 
-/// The fingerprints of each group's submissions, which outlast its store. The state directory has a copy, which survives
-/// a restore, and so has the data directory, which survives a move to another device.
-pub(crate) struct SubmissionFiles {
-    directories: [PathBuf; 2],
-}
-
-impl SubmissionFiles {
-    pub fn new(data_directory: &Path, state_directory: &StateDirectory) -> Self {
-        Self { directories: state_directory.get_replica_directories(data_directory) }
+pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_path(path),
     }
-
-    /// Calls `write_copy` with the path of both copies for `group_id`, even if the first call fails.
-    fn write_copies(&self, group_id: GroupId, write_copy: impl Fn(&Path) -> Result<()>) -> Result<()> {
-        let file_name = format!("{group_id}{SUBMISSIONS_SUFFIX}");
-        let [first, second] = self.directories.each_ref().map(|directory| write_copy(&directory.join(&file_name)));
-        first.and(second)
-    }
-
-    /// Like [`Self::record_submissions`] for one `fingerprint`, without a sync.
-    pub fn append_submission(&self, group_id: GroupId, fingerprint: [u8; 6]) -> Result<()> {
-        self.write_copies(group_id, |path| {
-            let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
-            file.and_then(|mut file| file.write_all(&fingerprint)).with_path(path)
-        })
-    }
-
-    /// Durably adds `fingerprints` to those of the submissions in `group_id`.
-    pub fn record_submissions(&self, group_id: GroupId, fingerprints: &BTreeSet<[u8; 6]>) -> Result<()> {
-        if fingerprints.is_empty() {
-            return Ok(());
-        }
-        self.write_copies(group_id, |path| {
-            let mut bytes = if check_existence(path)? { fs::read(path).with_path(path)? } else { Vec::new() };
-            let mut missing = fingerprints.clone();
-            bytes.windows(6).for_each(|window| _ = missing.remove(window));
-            if missing.is_empty() {
-                let sync_path = |path: &Path| File::open(path).and_then(|file| file.sync_all()).with_path(path);
-                return sync_path(path).and_then(|()| sync_path(&path.with_file_name(".")));
-            }
-            bytes.splice(..0, missing.into_iter().flatten());
-            write_private_file(path, &bytes)
-        })
-    }
-
-    /// Returns a group that satisfies `is_candidate` and for which one of `fingerprints` is recorded.
-    pub fn find_submission_group(
-        &self,
-        is_candidate: impl Fn(GroupId) -> bool,
-        fingerprints: &[[u8; 6]],
-    ) -> Result<Option<GroupId>> {
-        // A partial append shifts the later ones.
-        let is_match = |window: &[u8]| fingerprints.iter().any(|fingerprint| fingerprint == window);
-        for directory in &self.directories {
-            for (group_id, path) in list_group_files(directory, "", SUBMISSIONS_SUFFIX)? {
-                if is_candidate(group_id) && fs::read(&path).with_path(&path)?.windows(6).any(is_match) {
-                    return Ok(Some(group_id));
-                }
-            }
-        }
-        Ok(None)
-    }
-}
-
-/// Lists the files in `directory` whose name is `prefix`, a group's id and `suffix`.
-pub(crate) fn list_group_files(directory: &Path, prefix: &str, suffix: &str) -> Result<Vec<(GroupId, PathBuf)>> {
-    let parse_name = |path: &Path| path.file_name()?.to_str()?.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
-    Ok(list_paths(directory)?.into_iter().filter_map(|path| Some((parse_name(&path)?, path))).collect())
 }
 
 pub(crate) fn list_paths(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -281,12 +211,6 @@ pub fn load_key(path: &Path) -> Result<SecretKey> {
 /// Writes `secret_key` to `path` in the form that [`load_or_create_key`] reads, replacing any file there.
 pub fn store_key(path: &Path, secret_key: &SecretKey) -> Result<()> {
     write_private_file(path, format!("{}\n", hex::encode(secret_key.to_seed())).as_bytes())
-}
-
-/// Records in `state_directory` that `key`, which the caller has generated for [`store_key`], was never used on another
-/// device. Otherwise its first purchase at a stall lapses only once that stall answers.
-pub fn register_new_key(state_directory: &Path, key: &PublicKey) -> Result<()> {
-    StateDirectory::open(Some(state_directory.to_owned()), key).map(drop)
 }
 
 /// Atomically and durably replaces `path` with a file that holds `contents` and that only its owner can access.

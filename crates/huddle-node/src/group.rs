@@ -6,20 +6,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use huddle_engine::{
-    Engine, Notification, Phase, PriceCodeView, Request, StallView, Status, SubmissionId, SubmissionView,
-};
+use huddle_engine::{Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionView};
 use huddle_types::{GroupId, Instant, Invite, Item, PaymentCode, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use crate::context::Context;
 use crate::device::Frame;
+use crate::device_store::Durability;
 use crate::directory::GroupFile;
 use crate::environment::Worker;
 use crate::error::{Error, Result};
-use crate::failure_files::FailureFiles;
-use crate::stall_files::StallRecord;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::Discovery;
 
@@ -106,8 +103,7 @@ impl Group {
     pub(crate) fn start(&self, mut engine: Engine, ticket_blocks: Vec<Item>) {
         let context = &self.0.context;
         engine.set_ticket_store(context.tickets.clone());
-        let counter_path = context.state_directory.get_counter_path(self.0.id);
-        if let Err(error) = engine.set_failure_store(Box::new(FailureFiles { counter_path })) {
+        if let Err(error) = engine.set_failure_store(context.store.get_failure_store(self.0.id)) {
             tracing::error!(%error, "failed to copy the stored failures to the state directory");
         }
         // Before the first frame, which may hold a draw on one of these tickets.
@@ -118,28 +114,10 @@ impl Group {
         context.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = context.environment.measure_suspend(context.environment.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
-        if let Err(error) = self.add_addresses(&[]).and(self.record_stall()) {
+        if let Err(error) = self.add_addresses(&[]) {
             tracing::error!(%error, "failed to start a group");
         }
         self.notify_watchers();
-    }
-
-    /// If this device is staff of a vendor's stall, records that outside the store, so that the vendor's next stall can
-    /// name this one after the store is lost.
-    pub(crate) fn record_stall(&self) -> Result<()> {
-        let get_own_vendor = |engine: &Engine, _| Ok(engine.get_own_stall_issuer().and(engine.get_vendor_key()));
-        match (self.read(get_own_vendor), self.build_stall_record()) {
-            (Ok(Some(vendor)), Some(record)) => self.0.context.stall_files.record_stall(vendor, self.0.id, record),
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns `None` unless this group is a stall and is running.
-    pub(crate) fn build_stall_record(&self) -> Option<StallRecord> {
-        let Status { key, stall, .. } = self.get_status().ok()?;
-        let StallView { previous_group, till, .. } = stall?;
-        let created_ms = self.read(|engine, _| Ok(engine.get_creation_timestamp_ms())).ok()?;
-        Some(StallRecord { previous_group, created_ms, is_till: till == key })
     }
 
     /// Returns the group's id.
@@ -217,7 +195,8 @@ impl Group {
         self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }
 
-    /// Queues `request`. For a new purchase, that is atomic with the check of the vendor's other stalls.
+    /// Queues `request`, and records its id in the device store. For a new purchase, that is atomic with the check of the
+    /// vendor's other stalls.
     fn queue_submission(&self, id: &SubmissionId, request: &Request) -> Result<()> {
         let stalls = &self.0.context.stalls;
         let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.purchase_lock.lock());
@@ -228,7 +207,16 @@ impl Group {
         {
             stalls.supersede_purchases(vendor, self.0.id, id)?;
         }
-        self.update(|engine, now| engine.queue_submission(now, id.clone(), request.clone()))
+        // A purchase's id is durable before the engine can send it. Any other would cost each payment a second sync.
+        let durability = if purchase_guard.is_some() { Durability::Synced } else { Durability::Unsynced };
+        self.update(|engine, now| {
+            engine.queue_submission(now, id.clone(), request.clone())?;
+            let [id_hash, ..] = Engine::compute_submission_fingerprints(id.clone(), request.clone());
+            if let Err(error) = self.0.context.store.record_submissions(self.0.id, [id_hash], durability) {
+                tracing::debug!(%error, "failed to record a submission's id");
+            }
+            Ok(())
+        })
     }
 
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's

@@ -14,16 +14,17 @@
 mod clock;
 mod context;
 mod device;
+mod device_store;
 mod directory;
 mod environment;
 mod error;
-mod failure_files;
 mod group;
+mod known_stalls;
+mod migration;
 mod node;
 mod proof_carrier;
 mod quota;
 mod runtime;
-mod stall_files;
 mod subscription;
 mod ticket_file;
 mod timer;
@@ -31,7 +32,7 @@ pub mod transport;
 mod worker;
 
 pub use device::{Device, Frame};
-pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, register_new_key, store_key, write_private_file};
+pub use directory::{KEY_FILE_NAME, load_key, load_or_create_key, store_key, write_private_file};
 pub use environment::{Environment, Job, Worker};
 pub use error::{Error, Result};
 pub use group::Group;

@@ -112,6 +112,7 @@ impl Node {
         }
         if let Some(seed) = invite.secret.as_ref().and_then(|secret| secret.vendor_seed) {
             group.update(|engine, now| engine.save_vendor_seed(now, seed))?;
+            self.record_staff_join(&group, &invite.genesis);
         }
         group.add_addresses(&invite.addresses)?;
         request_evidence(&group);
@@ -241,6 +242,8 @@ impl Node {
         let group = Group::new(group_id, context.clone());
         group.start(engine, Vec::new());
         groups.insert(group_id, group.clone());
+        drop(groups);
+        self.device.record_group(&group);
         Ok(group)
     }
 }

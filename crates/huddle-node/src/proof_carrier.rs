@@ -1,8 +1,8 @@
 //! Finds tickets that were drawn twice among the device's groups, and submits each proof to its other groups.
 //! It carries the issuers' orders to block a ticket likewise.
 //!
-//! After a restart, the groups' stores give the same proofs again. Staff also store those of their stalls' issuers in
-//! [`StallFiles`], for the stalls that follow a deleted or lost one.
+//! After a restart, the groups' stores give the same proofs again. Staff also store those of their stalls' issuers in the
+//! [`DeviceStore`], for the stalls that follow a deleted or lost one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,9 +12,9 @@ use huddle_ledger::DrawIndex;
 use huddle_types::{DirectVerifier, DoubleDrawProof, GroupId, Instant, Item, PublicKey, TicketRevocation};
 
 use crate::context::Context;
+use crate::device_store::{DeviceStore, Durability, Row};
 use crate::error::Result;
 use crate::group::Group;
-use crate::stall_files::StallFiles;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the index to a few megabytes. Settlement finds the double draws that a device misses.
@@ -33,33 +33,27 @@ pub(crate) struct ProofCarrier {
     stall_revisions: BTreeMap<GroupId, Revision>,
     /// The issuers whose proofs and revocations are stored.
     stall_issuers: BTreeSet<PublicKey>,
-    /// How many of those are in both copies of the file. None is ever removed.
+    /// How many of those are in the store. None is ever removed.
     saved_count: usize,
     next_scan_time: Instant,
 }
 
 impl ProofCarrier {
-    /// Returns a carrier of the proofs and revocations in `files`.
-    pub fn load_blocks(files: &StallFiles) -> Self {
-        let [first, second] = files.read_blocks();
-        let mut carrier = Self { saved_count: first.len().min(second.len()), ..Self::default() };
-        for item in first.into_iter().chain(second) {
-            match item {
-                Item::RevokeTicket(revocation) => carrier.add_revocations([*revocation]),
-                Item::BlockTicket(proof) => _ = carrier.proofs.insert((proof.ticket.issuer, proof.ticket.key), *proof),
-                _ => {}
-            }
-        }
-        let keys = carrier.revocations.keys().chain(carrier.proofs.keys());
-        Self { stall_issuers: keys.map(|&(issuer, _)| issuer).collect(), ..carrier }
+    /// Returns a carrier of the proofs and revocations in `store`.
+    pub fn load_blocks(store: &DeviceStore) -> Self {
+        let tables = store.lock_tables();
+        let (revocations, proofs) = (tables.get_revocations().clone(), tables.get_double_draw_proofs().clone());
+        let stall_issuers = revocations.keys().chain(proofs.keys()).map(|&(issuer, _)| issuer).collect();
+        Self { saved_count: revocations.len() + proofs.len(), revocations, proofs, stall_issuers, ..Self::default() }
     }
 
-    /// Stores the proofs and revocations of the issuers of this device's stalls, if `files` lacks any.
-    pub fn save_blocks(&mut self, files: &StallFiles) -> Result<()> {
+    /// Stores the proofs and revocations of the issuers of this device's stalls, if `store` lacks any.
+    pub fn save_blocks(&mut self, store: &DeviceStore) -> Result<()> {
         let items = self.list_items(|issuer, _| self.stall_issuers.contains(issuer));
-        if items.len() > self.saved_count {
-            files.write_blocks(&items)?;
-            self.saved_count = items.len();
+        let item_count = items.len();
+        if item_count > self.saved_count {
+            store.merge_rows(items.into_iter().filter_map(Row::from_ticket_block), Durability::Synced)?;
+            self.saved_count = item_count;
         }
         Ok(())
     }
@@ -98,7 +92,7 @@ impl ProofCarrier {
                 tracing::debug!(%error, "failed to block the device's revoked tickets");
             }
         }
-        if let Err(error) = self.save_blocks(&context.stall_files) {
+        if let Err(error) = self.save_blocks(&context.store) {
             tracing::debug!(%error, "failed to store the ticket blocks");
         }
         is_carrier || !self.revocations.is_empty() || !self.stall_issuers.is_empty()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use huddle_api::{GroupClient, JoinRequest, NewTicket, NodeLaunch, NodeProcess};
-use huddle_node::{KEY_FILE_NAME, register_new_key, store_key};
+use huddle_node::{KEY_FILE_NAME, store_key};
 use huddle_types::{GroupId, Instant};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::sync::mpsc;
@@ -127,7 +127,6 @@ impl Worker {
         if !matches!(command, Command::Restart) {
             block_in_place(|| {
                 disk::recreate_directory(&self.launch.data_directory)?;
-                register_new_key(&self.launch.state_directory, &self.spec.secret_key.get_public_key())?;
                 anyhow::Ok(store_key(&self.launch.data_directory.join(KEY_FILE_NAME), &self.spec.secret_key)?)
             })?;
         }

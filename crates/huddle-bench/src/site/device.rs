@@ -7,7 +7,7 @@ use anyhow::Result;
 use huddle_api::{NodeLaunch, NodeProcess};
 use huddle_engine::Phase;
 use huddle_node::transport::{HostTransport, TransportProperties};
-use huddle_node::{KEY_FILE_NAME, Node, NodeConfig, register_new_key, store_key};
+use huddle_node::{KEY_FILE_NAME, Node, NodeConfig, store_key};
 use rustix::process::{Signal, kill_process};
 use tokio::task::JoinSet;
 
@@ -132,7 +132,6 @@ fn prepare_directory(shard: &Shard, device: usize, launch: &NodeLaunch) -> Resul
     }
     std::fs::create_dir_all(&launch.data_directory)?;
     let secret_key = plan.derive_device_key(device);
-    register_new_key(&launch.state_directory, &secret_key.get_public_key())?;
     store_key(&key_path, &secret_key)?;
     for member in plan.list_memberships(device) {
         let group = &plan.groups[member.group];

@@ -57,15 +57,13 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     params(GroupPath, SubmissionPath, WaitQuery), request_body = Request,
     responses((status = OK, body = SubmissionView)))]
 async fn submit_request(
-    State(node): State<Node>,
     SelectedGroup(group): SelectedGroup,
     Path(path): Path<SubmissionPath>,
     Query(wait): Query<WaitQuery>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<SubmissionView>> {
     let timeout = parse_timeout(wait)?;
-    let submission = group.submit_async(path.id.clone(), request.clone()).await?;
-    node.record_submission(group.get_id(), path.id, request);
+    let submission = group.submit_async(path.id, request).await?;
     wait_for_outcome(&group, submission, timeout).await
 }
 

@@ -118,9 +118,8 @@ async fn an_id_that_only_the_store_held_is_refused_after_the_store_is_damaged_an
     let group_id = status.group_id;
     ann.process.kill().await.unwrap();
     // Release 0.3.0 wrote neither file.
-    let file_name = format!("{group_id}.submissions");
-    std::fs::remove_file(network.directory.path().join(format!("Ann.state/{}/{file_name}", status.key))).unwrap();
-    let _ = std::fs::remove_file(ann.data_directory.join(file_name));
+    std::fs::remove_file(network.directory.path().join(format!("Ann.state/{}/device.redb", status.key))).unwrap();
+    std::fs::remove_file(ann.data_directory.join("device-export.redb")).unwrap();
     network.start_phone("Ann").await.process.kill().await.unwrap();
     expect_refusal_after_store_damage(&network, &ann, group_id).await;
 }

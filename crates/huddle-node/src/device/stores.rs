@@ -10,6 +10,7 @@ use huddle_types::GroupId;
 
 use super::Device;
 use crate::context::Context;
+use crate::device_store::Durability;
 use crate::directory::GroupFile;
 use crate::error::Error;
 use crate::group::Group;
@@ -79,7 +80,9 @@ fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError
     let engine = Engine::open(context.create_engine_config(), store, context.environment.read_monotonic())?;
     // An earlier release or another device may have accepted these submissions.
     let fingerprints = engine.list_submission_fingerprints().map_err(Error::from);
-    if let Err(error) = fingerprints.and_then(|each| context.submission_files.record_submissions(group_id, &each)) {
+    if let Err(error) =
+        fingerprints.and_then(|each| context.store.record_submissions(group_id, each, Durability::Synced))
+    {
         tracing::warn!(%error, %group_id, "failed to record the store's submission ids");
     }
     Ok(engine)
@@ -99,6 +102,7 @@ impl Device {
         let engine = result.inspect_err(|error| group.stop(&error.to_string()))?;
         let ticket_blocks = self.proof_carrier.lock().list_missing_blocks(&engine);
         group.start(engine, ticket_blocks);
+        self.record_group(group);
         Ok(())
     }
 

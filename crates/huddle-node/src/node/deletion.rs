@@ -6,6 +6,7 @@ use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId, TicketStore
 use huddle_types::{GroupId, Instant};
 
 use super::Node;
+use crate::device_store::Durability;
 use crate::error::{Error, PathContext, Result};
 
 impl Node {
@@ -47,9 +48,11 @@ impl Node {
         };
         self.device.proof_carrier.lock().scan_device(&self.list_groups(), &self.device.context);
         let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
+        let store = &self.device.context.store;
         let save_statement =
             || statement.iter().try_for_each(|view| self.device.context.tickets.save_evidence(&group_id, &view.file));
-        let record_submissions = || self.device.context.submission_files.record_submissions(group_id, &fingerprints);
+        let record_submissions =
+            || store.record_submissions(group_id, fingerprints.iter().copied(), Durability::Synced);
         // On a full disk these succeed only after the removal has freed space.
         let is_statement_saved = save_statement().is_ok();
         let is_recorded = match record_submissions() {
@@ -74,16 +77,7 @@ impl Node {
         if !is_statement_saved {
             save_statement()?;
         }
-        self.device.proof_carrier.lock().save_blocks(&self.device.context.stall_files)
-    }
-
-    /// Notes outside the store that `group_id` has accepted `request` under `id`, for [`Self::find_deleted_submission`].
-    /// Without that, the id is noted only when a readable store is opened or deleted.
-    pub fn record_submission(&self, group_id: GroupId, id: SubmissionId, request: Request) {
-        let [id_hash, ..] = Engine::compute_submission_fingerprints(id, request);
-        if let Err(error) = self.device.context.submission_files.append_submission(group_id, id_hash) {
-            tracing::debug!(%error, "failed to record a submission's id");
-        }
+        self.device.proof_carrier.lock().save_blocks(store)
     }
 
     /// Returns a group other than `group_id` in which `request` was submitted under `id`, even if its store is deleted or lost.
@@ -94,7 +88,8 @@ impl Node {
         request: Request,
     ) -> Result<Option<GroupId>> {
         let fingerprints = Engine::compute_submission_fingerprints(id, request);
-        self.device.context.submission_files.find_submission_group(|other_id| other_id != group_id, &fingerprints)
+        let tables = self.device.context.store.lock_tables();
+        Ok(tables.iter_submission_groups(&fingerprints).find(|&other_id| other_id != group_id))
     }
 }
 

@@ -1,29 +1,33 @@
 //! Opens stalls, and previews their codes.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use huddle_engine::{
     CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, StallView, Status, parse_payment_code,
 };
-use huddle_types::{GroupId, VendorIdentity};
+use huddle_types::{Genesis, GroupId, VendorIdentity};
 
 use super::Node;
 use crate::error::{Error, Result};
 use crate::group::Group;
-use crate::stall_files::StallRecord;
+use crate::known_stalls::KnownStalls;
 
-type StallRecords = BTreeMap<GroupId, StallRecord>;
+/// How to satisfy a request for a stall.
+enum Opening {
+    /// Return this stall, which takes payments.
+    Existing(Group),
+    /// Found a stall.
+    New { previous_group: Option<GroupId> },
+}
 
 impl Node {
     /// Opens a stall under the operator-signed `identity`, with this device as its till. If this device is already the
-    /// till or a voter of that vendor's open stall, this returns it, or fails if it cannot take payments now. It waits up
-    /// to 3 s for a quorum of several voters. Otherwise the new stall replaces the vendor's latest one that has ended
-    /// on this device or whose store is lost, and prefers the device's own.
+    /// till or a voter of an open stall of that vendor, and has not reopened it, this returns it, or fails if it cannot
+    /// take payments now. It waits up to 3 s for a quorum of several voters. Otherwise the new stall replaces the one
+    /// that this device last opened or joined, if that has ended here or its store is lost.
     ///
-    /// On staff without a vote, it opens a second counter beside the running stall. It fails if that stall does not answer
-    /// and could be the predecessor, because only [`Self::reopen_stall`] names the stall of a lost till.
+    /// On staff without a vote, it opens a second counter beside the running stall. Use [`Self::reopen_stall`] to replace
+    /// that stall instead.
     pub fn open_stall(&self, identity: &VendorIdentity) -> Result<Group> {
-        self.continue_stall_chain(identity, None)
+        self.run_opening(identity, |stalls| self.plan_opening(stalls))
     }
 
     /// Opens a stall that replaces `group`, of whose staff this device is, with this device as its till. It needs no
@@ -34,96 +38,89 @@ impl Node {
         let identity = group.read(|engine, _| {
             engine.get_vendor_identity()?.ok_or(EngineError::PermissionDenied { role: "vendor's staff" })
         })?;
-        self.continue_stall_chain(&identity, Some(group.get_id()))
+        self.run_opening(&identity, |stalls| self.plan_reopening(stalls, group.get_id()))
     }
 
-    /// Returns the running stall that satisfies the request, if there is one. Otherwise this founds a stall that names the
-    /// vendor's latest one on this device, whatever its state, and inherits the device's ticket blocks. With `reopened_id`,
-    /// only that stall and its successors count.
-    fn continue_stall_chain(&self, identity: &VendorIdentity, reopened_id: Option<GroupId>) -> Result<Group> {
-        let guard = self.device.stall_opening_lock.lock();
-        let all_stalls = self.read_stalls(identity)?;
-        let mut stalls = all_stalls.clone();
-        if reopened_id.is_none() {
-            while let Some(head_id) = self.find_parallel_stall(&stalls)? {
-                stalls.remove(&head_id);
-            }
+    /// Carries out the result of `plan`, and makes that stall the current one. A new stall inherits the device's ticket
+    /// blocks. `plan` may wait for a quorum, so it runs unlocked, and again if another call has changed its input.
+    fn run_opening(&self, identity: &VendorIdentity, plan: impl Fn(&KnownStalls) -> Result<Opening>) -> Result<Group> {
+        let vendor = identity.get_key();
+        loop {
+            let stalls = {
+                let _guard = self.device.stall_opening_lock.lock();
+                self.device.read_known_stalls(vendor)
+            };
+            let opening = plan(&stalls)?;
+            let _guard = self.device.stall_opening_lock.lock();
+            let group = match opening {
+                Opening::Existing(group) => group,
+                Opening::New { .. } if self.device.read_known_stalls(vendor) != stalls => continue,
+                Opening::New { previous_group } => self.found_stall(identity, previous_group)?,
+            };
+            self.device.set_current_stall(vendor, &group);
+            return Ok(group);
         }
-        let is_requested = |head_id: &GroupId| {
-            reopened_id.is_none_or(|reopened_id| iter_chain(&stalls, *head_id).any(|id| id == reopened_id))
-        };
-        let mut head_ids = Vec::from_iter(iter_chain_heads(&stalls).filter(is_requested));
-        head_ids.sort_by_key(|id| !stalls[id].is_till);
-        for &head_id in &head_ids {
-            let Some(group) = self.find_intact_group(head_id)? else { continue };
-            if has_ended_permanently(&group)? {
-                continue;
+    }
+
+    fn plan_opening(&self, stalls: &KnownStalls) -> Result<Opening> {
+        let (mut ids, mut previous_group) = (stalls.list_ids(), None);
+        ids.retain(|&id| !stalls.has_own_successor(id));
+        // A stall that this device has taken over becomes the current one.
+        ids.sort_by_cached_key(|&id| !self.get_group(id).is_ok_and(|group| has_taken_over(&group).unwrap_or(false)));
+        for id in ids {
+            if let Some(group) = self.find_open_stall(id)? {
+                let status = group.get_status()?;
+                if !is_till_or_voter(&status) {
+                    continue;
+                }
+                match check_accepts_payments(&group) {
+                    // Other staff have replaced it.
+                    Err(_) if stalls.has_successor(id) && !is_sleeping(&status) && !is_retired(&status) => {}
+                    result => return result.map(|()| Opening::Existing(group)),
+                }
             }
-            let (status, record) = (group.get_status()?, stalls[&head_id]);
-            if reopened_id != Some(head_id) || is_retired(&status) {
-                drop(guard);
-                return check_accepts_payments(&group).map(|()| group);
+            previous_group = previous_group.or(Some(id));
+        }
+        Ok(Opening::New { previous_group })
+    }
+
+    fn plan_reopening(&self, stalls: &KnownStalls, reopened_id: GroupId) -> Result<Opening> {
+        let is_till = |id| stalls.get_record(id).is_some_and(|record| record.is_till);
+        let mut latest_ids = stalls.list_ids();
+        latest_ids.retain(|&id| {
+            !stalls.has_successor(id) && (id == reopened_id || stalls.iter_predecessors(id).any(|id| id == reopened_id))
+        });
+        latest_ids.sort_by_key(|&id| !is_till(id));
+        for &id in &latest_ids {
+            let Some(group) = self.find_open_stall(id)? else { continue };
+            let status = group.get_status()?;
+            if id != reopened_id || is_retired(&status) {
+                return check_accepts_payments(&group).map(|()| Opening::Existing(group));
             }
             // A repeated command selects the replacement that it founded.
-            if record.is_till && record.previous_group.is_some() {
+            if is_till(id) && stalls.iter_predecessors(id).next().is_some() {
                 let result = check_accepts_payments(&group);
                 if result.is_ok() || is_sleeping(&status) && status.store_notice.is_none() {
-                    return result.map(|()| group);
+                    return result.map(|()| Opening::Existing(group));
                 }
             }
         }
-        let previous_group = self.select_latest_stall(&stalls, &head_ids).or(reopened_id);
-        // A parallel stall needs a working till, because settlement does not learn of it from the new one.
-        for head_id in iter_chain_heads(&all_stalls).filter(|id| !stalls.contains_key(id)) {
-            if previous_group.is_none_or(|previous_id| iter_chain(&all_stalls, head_id).any(|id| id == previous_id)) {
-                check_accepts_payments(&self.get_group(head_id)?)?;
-            }
-        }
-        let group = self.found_stall(identity, previous_group)?;
-        self.carry_proofs_to(std::slice::from_ref(&group));
-        Ok(group)
+        Ok(Opening::New { previous_group: Some(latest_ids.first().copied().unwrap_or(reopened_id)) })
     }
 
-    /// Returns a chain head of `stalls` that another till runs, and in which this device has no vote. With several voters
-    /// all staff vote, so a device outside such a roster is only suspended or joining.
-    fn find_parallel_stall(&self, stalls: &StallRecords) -> Result<Option<GroupId>> {
-        for head_id in iter_chain_heads(stalls).filter(|id| !stalls[id].is_till) {
-            let Some(group) = self.find_intact_group(head_id)? else { continue };
-            let status = group.get_status()?;
-            let has_vote = status.voters.contains(&status.key) || status.voters.len() > 1;
-            if !(has_ended_permanently(&group)? || has_vote || is_retired(&status)) {
-                return Ok(Some(head_id));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns whether this device is a voter of the stall `group_id`, and its founder no longer is.
-    fn has_taken_over_vote(&self, group_id: GroupId) -> bool {
-        self.get_group(group_id).and_then(|group| group.get_status()).is_ok_and(
-            |Status { key, voters, stall, .. }| {
-                voters.contains(&key) && stall.is_some_and(|stall| !voters.contains(&stall.till))
-            },
-        )
-    }
-
-    /// Returns the latest of `head_ids` by creation time, and prefers a chain with a stall that this device founded or took
-    /// over. Of two branches, it prefers the one that also has such a stall after their common predecessor.
-    /// Among the device's own stalls, a gap in the records shows the later one even if its clock was reset.
-    fn select_latest_stall(&self, stalls: &StallRecords, head_ids: &[GroupId]) -> Option<GroupId> {
-        let has_own_gap = |id: GroupId| stalls[&id].is_till && has_unrecorded_predecessor(stalls, id);
-        let is_before_gap =
-            |id| stalls[&id].is_till && !has_own_gap(id) && head_ids.iter().any(|&other_id| has_own_gap(other_id));
-        let is_own_stall = |id| stalls.get(&id).is_some_and(|record| record.is_till) || self.has_taken_over_vote(id);
-        let collect_own_ids = |head_id| BTreeSet::from_iter(iter_chain(stalls, head_id).filter(|&id| is_own_stall(id)));
-        let own_ids = BTreeMap::from_iter(head_ids.iter().map(|&id| (id, collect_own_ids(id))));
-        let compute_rank = |&id: &GroupId| {
-            let ids = &own_ids[&id];
-            let is_proper_subset = own_ids.values().any(|other_ids| ids != other_ids && ids.is_subset(other_ids));
-            let ownership_rank = (!ids.is_empty(), !is_proper_subset);
-            (!self.is_discarded_branch(stalls, id), ownership_rank, !is_before_gap(id), stalls[&id].created_ms)
+    /// Records that this device joins the staff of `group`, whose record is `genesis`. That becomes the current stall,
+    /// unless the device is the till or a voter of the present one.
+    pub(super) fn record_staff_join(&self, group: &Group, genesis: &Genesis) {
+        let Some(vendor) = genesis.extension.vendor.as_ref().map(|proof| proof.key) else { return };
+        self.device.record_stall(genesis);
+        let current = self.device.read_known_stalls(vendor).get_current_id().and_then(|id| self.get_group(id).ok());
+        let is_running_stall = |current: Group| {
+            has_ended_permanently(&current).is_ok_and(|has_ended| !has_ended)
+                && current.get_status().is_ok_and(|status| is_till_or_voter(&status))
         };
-        head_ids.iter().copied().max_by_key(compute_rank)
+        if !current.is_some_and(is_running_stall) {
+            self.device.set_current_stall(vendor, group);
+        }
     }
 
     /// Describes an invite, a stall's code or a price code, without joining.
@@ -149,60 +146,59 @@ impl Node {
 
     /// Lists the stalls that `group` replaces, latest first. The list continues through this device's deleted stalls.
     pub fn list_previous_stalls(&self, group: &Group) -> Result<Vec<GroupId>> {
-        let Some(vendor) = group.read(|engine, _| Ok(engine.get_vendor_key()))? else { return Ok(Vec::new()) };
-        let mut stalls = self.device.context.stall_files.read_stalls(vendor)?;
-        stalls.extend(self.list_groups().iter().filter_map(|each| Some((each.get_id(), each.build_stall_record()?))));
-        Ok(iter_chain(&stalls, group.get_id()).skip(1).collect())
+        let Some(StallView { vendor: Some(vendor), previous_group, .. }) = group.get_status()?.stall else {
+            return Ok(Vec::new());
+        };
+        // A customer has no record of the stalls that it visits.
+        let stalls = self.device.read_known_stalls(vendor);
+        let get_previous = |&id: &GroupId| match stalls.get_record(id) {
+            Some(record) => record.previous_group,
+            None => self.get_group(id).ok()?.get_status().ok()?.stall?.previous_group,
+        };
+        let max_count = stalls.list_ids().len() + self.list_groups().len();
+        Ok(std::iter::successors(previous_group, get_previous).take(max_count).collect())
     }
 
-    /// Returns the stalls of `identity` of whose staff this device is or was.
-    fn read_stalls(&self, identity: &VendorIdentity) -> Result<StallRecords> {
-        // A write may have failed when the group started, or the device was a customer then.
-        self.list_groups().iter().try_for_each(Group::record_stall)?;
-        self.device.context.stall_files.read_stalls(identity.get_key())
+    /// Lists the other stalls of the vendor of `group` of whose staff this device is or was, including deleted ones.
+    /// Its statements name them, so settlement expects a statement of each.
+    pub fn list_known_stalls(&self, group: &Group) -> Result<Vec<GroupId>> {
+        let vendor = group.read(|engine, _| Ok(engine.get_vendor_key()))?;
+        let ids = vendor.into_iter().flat_map(|vendor| self.device.read_known_stalls(vendor).list_ids());
+        Ok(ids.filter(|&id| id != group.get_id()).collect())
     }
 
-    /// Returns whether `head_id` ends one of several branches of `stalls`, and each stall of that branch was deleted
-    /// without a sale. A new stall can name only one branch, and prefers any other.
-    fn is_discarded_branch(&self, stalls: &StallRecords, head_id: GroupId) -> bool {
-        let statements = self.list_closing_evidence().unwrap_or_default();
-        let count_successors = |previous| stalls.values().filter(|record| record.previous_group == previous).count();
-        let has_sibling = |id| stalls.get(&id).is_some_and(|record| count_successors(record.previous_group) > 1);
-        iter_chain(stalls, head_id).take_while(|id| statements.contains_key(id)).any(has_sibling)
-    }
-
-    /// Returns the running group `group_id`, or `None` if its store is absent or does not open for good.
-    fn find_intact_group(&self, group_id: GroupId) -> Result<Option<Group>> {
+    /// Returns the running group `group_id`, or `None` if it has ended on this device, or its store is absent or does not
+    /// open for good.
+    fn find_open_stall(&self, group_id: GroupId) -> Result<Option<Group>> {
         let _is_open = self.lock_open_node(group_id)?;
         let Ok(group) = self.get_group(group_id) else { return Ok(None) };
         self.device.retry_opening(&group)?;
-        Ok(group.get_status().is_ok().then_some(group))
+        Ok((group.get_status().is_ok() && !has_ended_permanently(&group)?).then_some(group))
     }
 
     fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
         let config = self.device.context.create_engine_config();
         let new_group = NewGroup::new_stall(&config, identity, previous_group)?;
-        self.add_group(new_group.get_group_id(), config, |config, store, now| {
+        let group = self.add_group(new_group.get_group_id(), config, |config, store, now| {
             let mut engine = Engine::create(config, store, new_group, now)?;
             engine.save_vendor_seed(now, identity.seed).map(|()| engine)
-        })
+        })?;
+        self.carry_proofs_to(std::slice::from_ref(&group));
+        Ok(group)
     }
 }
 
-/// Iterates over the `stalls` that have no successor.
-fn iter_chain_heads(stalls: &StallRecords) -> impl Iterator<Item = GroupId> {
-    stalls.keys().copied().filter(|&id| !stalls.values().any(|record| record.previous_group == Some(id)))
+/// With several voters all staff vote, so a device outside such a roster is only suspended or joining. A retired device
+/// counts too, because its stalls continue on the new device.
+fn is_till_or_voter(status: &Status) -> bool {
+    let is_till = status.stall.as_ref().is_some_and(|stall| stall.till == status.key);
+    is_till || status.voters.contains(&status.key) || status.voters.len() > 1 || is_retired(status)
 }
 
-/// Iterates over `group_id` and its predecessors in `stalls`.
-fn iter_chain(stalls: &StallRecords, group_id: GroupId) -> impl Iterator<Item = GroupId> {
-    std::iter::successors(Some(group_id), |id| stalls.get(id)?.previous_group).take(stalls.len() + 1)
-}
-
-/// Returns whether the predecessors of `group_id` in `stalls` lead to a stall without a record. Release 0.3.0 kept no
-/// record of a deleted stall.
-fn has_unrecorded_predecessor(stalls: &StallRecords, group_id: GroupId) -> bool {
-    iter_chain(stalls, group_id).any(|id| !stalls.contains_key(&id))
+/// Returns whether this device is the only voter of the open stall `group`, which another device founded.
+fn has_taken_over(group: &Group) -> Result<bool> {
+    let Status { key, voters, stall, .. } = group.get_status()?;
+    Ok(voters == [key] && stall.is_some_and(|stall| stall.till != key) && !has_ended_permanently(group)?)
 }
 
 /// Returns whether this device's part in `group` has ended for another cause than a storage fault. The stall of a

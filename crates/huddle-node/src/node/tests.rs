@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use huddle_types::{Item, SecretKey, TicketRevocation};
+use huddle_types::{SecretKey, TicketRevocation};
 
 use super::*;
 use crate::TransportConfig;
+use crate::device_store::Row;
 use crate::proof_carrier::ProofCarrier;
 
 fn get_environment(node: &Node) -> &SystemEnvironment {
@@ -24,11 +25,11 @@ fn restarted_group_has_the_stored_ticket_blocks_before_any_timer_runs() {
     let (node, issuer) = (open_node(&directory, "till"), SecretKey::from_seed([1; 32]));
     let revocation = TicketRevocation::sign(SecretKey::from_seed([2; 32]).get_public_key(), &issuer);
     let stall = node.create_group(GroupSettings { issuer: Some(revocation.issuer), ..Default::default() }).unwrap();
-    let stall_files = &node.device.context.stall_files;
+    let store = &node.device.context.store;
     get_environment(&node).timer.close();
     stall.stop("it is restarting");
-    stall_files.write_blocks(&[Item::RevokeTicket(Box::new(revocation.clone()))]).unwrap();
-    *node.device.proof_carrier.lock() = ProofCarrier::load_blocks(stall_files);
+    store.commit_rows(&[Row::Revocation(Box::new(revocation.clone()))]).unwrap();
+    *node.device.proof_carrier.lock() = ProofCarrier::load_blocks(store);
 
     node.device.restart_group(&stall).unwrap();
     assert!(!stall.read(|engine, _| Ok(engine.needs_ticket_block(&revocation.issuer, &revocation.key))).unwrap());

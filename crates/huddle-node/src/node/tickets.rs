@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use huddle_engine::{
-    Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionState,
-    SubmissionView, TicketStore,
+    Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionView,
+    TicketStore,
 };
 use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
 use huddle_types::{
@@ -55,13 +55,13 @@ impl Node {
     /// Returns, by group, the statement which proves that the group gave value back to this device's tickets. It clears
     /// the holder at settlement if the group claims that value after all.
     pub fn list_ticket_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let files = self.device.context.tickets.list_evidence()?;
+        let files = self.device.context.store.lock_tables().get_evidence().clone();
         Ok(files.into_iter().map(|(group_id, file)| (group_id, mark_ticket_evidence(&file).unwrap_or(file))).collect())
     }
 
     /// Returns the closing statements in [`Self::list_ticket_evidence`] that have every account. The others may lack sales.
     pub fn list_closing_evidence(&self) -> Result<BTreeMap<GroupId, String>> {
-        let mut files = self.device.context.tickets.list_evidence()?;
+        let mut files = self.device.context.store.lock_tables().get_evidence().clone();
         files.retain(|_, file| match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
             Ok(Proof::Statement(statement)) => statement.is_closed() && statement.get_missing_account_count() == 0,
             _ => false,
@@ -163,7 +163,7 @@ impl Node {
         {
             self.replace_invite(&group, code)?;
             group.add_addresses(&code.addresses)?;
-            if existing.state == SubmissionState::Pending {
+            if existing.is_in_progress() {
                 end_sleep(&group)?;
             }
             // Release 0.1 stored a purchase as a transfer.
@@ -178,13 +178,11 @@ impl Node {
         }
         let group = self.join_group(code, name)?;
         end_sleep(&group)?;
-        let submission = group.submit_async(id.clone(), request.clone()).await?;
-        self.record_submission(group.get_id(), id, request);
-        Ok(submission)
+        group.submit_async(id, request).await
     }
 
-    /// Returns another stall of the vendor of `genesis` in which a lost store may have paid under `id`. The vendor of a
-    /// group without a readable store is unknown, so such a group counts if `genesis` replaces a stall.
+    /// Returns another stall of the vendor of `genesis` in which a lost store may have paid under `id`. Release 0.4
+    /// did not record the vendor of a group whose store is gone, so such a group counts if `genesis` replaces a stall.
     fn find_purchase_at_other_stall(
         &self,
         genesis: &Genesis,
@@ -211,9 +209,14 @@ impl Node {
                 return Ok(Some(status.group_id));
             }
         }
-        let is_candidate = |group_id| candidates.get(&group_id).copied().unwrap_or(vendor.previous_group.is_some());
+        let tables = self.device.context.store.lock_tables();
+        let is_candidate = |&group_id: &GroupId| {
+            (candidates.get(&group_id).copied())
+                .or_else(|| tables.is_stall_of_vendor(group_id, vendor.key))
+                .unwrap_or(vendor.previous_group.is_some())
+        };
         let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
-        self.device.context.submission_files.find_submission_group(is_candidate, &fingerprints)
+        Ok(tables.iter_submission_groups(&fingerprints).find(is_candidate))
     }
 
     /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses

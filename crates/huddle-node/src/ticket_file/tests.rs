@@ -1,108 +1,139 @@
-use huddle_ledger::testing::{TestGroup, create_genesis};
-use huddle_types::{Currency, KeySeed, SecretKey};
+use std::collections::BTreeMap;
+use std::fs;
+
+use huddle_engine::TicketUsage;
+use huddle_types::{Amount, Currency, KeySeed, SecretKey};
 
 use super::*;
+use crate::device_store::tests::{Directories, corrupt_file};
 
 const GROUP: GroupId = GroupId([3; 32]);
 
-fn create_issuer() -> SecretKey {
+pub(crate) fn create_issuer() -> SecretKey {
     SecretKey::from_seed([2; 32])
 }
 
-fn issue_ticket(seed: u8, value: Amount) -> HeldTicket {
+pub(crate) fn issue_ticket(seed: u8, value: Amount) -> HeldTicket {
     HeldTicket::new(BearerTicket::issue(Currency::default(), value, KeySeed([seed; 32]), &create_issuer()))
 }
 
-fn open_file(directory: &tempfile::TempDir) -> TicketFile {
-    TicketFile::open(directory.path(), directory.path().join("tickets.counter"))
-}
-
-/// Closes `file`, replaces its content with `bytes`, and opens it again.
-fn restore_file(file: TicketFile, bytes: &[u8]) -> TicketFile {
-    file.close();
-    std::fs::write(&file.path, bytes).unwrap();
-    TicketFile::open(file.path.parent().unwrap(), file.counter_path)
+pub(crate) fn open_file(directories: &Directories) -> TicketFile {
+    let [state, data] = directories.get_paths();
+    TicketFile::open(directories.open_store(), &state, &data)
 }
 
 fn add_ticket(file: &TicketFile, held: &HeldTicket) -> huddle_engine::Result<()> {
     file.update_tickets(&mut |tickets| tickets.push(held.clone()))
 }
 
-/// Records that the first ticket has signed `0..signed_end` for [`GROUP`], and got `returned` back.
-fn set_usage(file: &TicketFile, signed_end: Amount, returned: Amount) -> huddle_engine::Result<()> {
-    let bytes = codec::encode(&(signed_end, BTreeMap::from([(GROUP, (vec![(0u64, signed_end)], returned))])));
-    file.update_tickets(&mut |tickets| tickets[0].usage = codec::decode(&bytes).unwrap())
+/// Returns the usage of a ticket that has signed `0..signed_end` for [`GROUP`], and got `returned` back.
+pub(crate) fn build_usage(signed_end: Amount, returned: Amount) -> TicketUsage {
+    let groups = BTreeMap::from([(GROUP, (vec![(0u64, signed_end)], returned))]);
+    codec::decode(&codec::encode(&(signed_end, groups))).unwrap()
 }
 
-fn list_remaining(file: &TicketFile) -> Vec<Amount> {
+/// Gives the first ticket the result of [`build_usage`].
+pub(crate) fn set_usage(file: &TicketFile, signed_end: Amount, returned: Amount) -> huddle_engine::Result<()> {
+    file.update_tickets(&mut |tickets| tickets[0].usage = build_usage(signed_end, returned))
+}
+
+pub(crate) fn list_remaining(file: &TicketFile) -> Vec<Amount> {
     file.list_tickets().iter().map(HeldTicket::get_remaining_value).collect()
 }
 
-#[test]
-fn file_of_version_1_keeps_its_signed_offsets() {
-    let bearer = BearerTicket::issue(Currency::default(), 5000, KeySeed([1; 32]), &SecretKey::from_seed([2; 32]));
-    let released: Vec<ReleasedTicket> = vec![(bearer.clone(), Some((GroupId([3; 32]), 700)), 1250), (bearer, None, 0)];
-    let mut bytes = codec::encode(&(1u8, &released, compute_checksum(&released)));
-    let remaining: Vec<_> = decode_tickets(&bytes).unwrap().iter().map(HeldTicket::get_remaining_value).collect();
-    assert_eq!(remaining, [3750, 5000]);
-    bytes[9] ^= 1;
-    assert!(decode_tickets(&bytes).is_err());
+/// Returns the path and the content of each file in `directory`.
+pub(crate) fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = crate::directory::list_paths(directory).unwrap().into_iter().filter(|path| path.is_file());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// Makes `backup`, from [`read_files`], the content of `directory`.
+fn restore_files(directory: &Path, backup: &BTreeMap<PathBuf, Vec<u8>>) {
+    read_files(directory).keys().for_each(|path| fs::remove_file(path).unwrap());
+    backup.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+fn create_device_with_ticket() -> Directories {
+    let directories = Directories::create();
+    add_ticket(&open_file(&directories), &issue_ticket(1, 5000)).unwrap();
+    directories
 }
 
 #[test]
 fn every_backup_has_the_true_remaining_value() {
-    let directory = tempfile::tempdir().unwrap();
-    let (mut file, mut backups) = (open_file(&directory), Vec::new());
-    add_ticket(&file, &issue_ticket(1, 5000)).unwrap();
+    let directories = create_device_with_ticket();
+    let [_, data] = directories.get_paths();
+    let mut backups = vec![read_files(&data)];
     // A purchase, its refund, a draw, its release and a smaller purchase.
     for (signed_end, returned) in [(3000, 0), (3000, 3000), (7000, 3000), (3000, 3000), (3500, 3000)] {
-        backups.push(std::fs::read(&file.path).unwrap());
-        set_usage(&file, signed_end, returned).unwrap();
-        let latest = std::fs::read(&file.path).unwrap();
-        for backup in backups.iter().chain([&latest]) {
-            file = restore_file(file, backup);
-            assert_eq!(list_remaining(&file), [5000 + returned - signed_end]);
+        set_usage(&open_file(&directories), signed_end, returned).unwrap();
+        backups.push(read_files(&data));
+        for backup in &backups {
+            restore_files(&data, backup);
+            assert_eq!(list_remaining(&open_file(&directories)), [5000 + returned - signed_end]);
         }
     }
-    file = restore_file(file, &encode_checked::<HeldTicket>(VERSION, &[]));
+    restore_files(&data, &BTreeMap::new());
+    let file = open_file(&directories);
     add_ticket(&file, &issue_ticket(1, 5000)).unwrap();
     assert_eq!(list_remaining(&file), [4500]);
 }
 
 #[test]
-fn counter_of_version_2_advances_an_older_file_and_yields_to_a_newer_one() {
-    for (counted_end, expected) in [(2000u64, 3000), (500, 4000)] {
-        let (directory, mut held) = (tempfile::tempdir().unwrap(), issue_ticket(1, 5000));
-        held.record_range(GROUP, 0..1000);
-        let file = open_file(&directory);
-        std::fs::write(&file.counter_path, encode_checked(2, &[(held.bearer.ticket.key, counted_end)])).unwrap();
-        assert_eq!(list_remaining(&restore_file(file, &encode_checked(VERSION, &[held]))), [expected]);
+fn restored_state_directory_yields_to_the_newer_export() {
+    let directories = create_device_with_ticket();
+    let [state, _] = directories.get_paths();
+    let backup = read_files(&state);
+    set_usage(&open_file(&directories), 3000, 0).unwrap();
+    restore_files(&state, &backup);
+    assert_eq!(list_remaining(&open_file(&directories)), [2000]);
+}
+
+#[test]
+fn moved_ticket_is_unverified_until_it_returns_to_its_device() {
+    for has_export in [true, false] {
+        let directories = create_device_with_ticket();
+        let ([state, _], [_, export_path]) = (directories.get_paths(), directories.get_replica_paths());
+        set_usage(&open_file(&directories), 3000, 0).unwrap();
+        let original_state = read_files(&state);
+        restore_files(&state, &BTreeMap::new());
+        if !has_export {
+            fs::remove_file(export_path).unwrap();
+        }
+        for seed in [4, 5] {
+            let file = open_file(&directories);
+            assert!(file.list_tickets()[0].is_unverified);
+            add_ticket(&file, &issue_ticket(seed, 100)).unwrap();
+        }
+        assert_eq!(list_remaining(&open_file(&directories)), [0, 100, 100]);
+        restore_files(&state, &original_state);
+        assert_eq!(list_remaining(&open_file(&directories)), [2000, 0, 0]);
     }
 }
 
 #[test]
-fn failed_write_of_either_file_costs_no_value() {
-    for name in ["tickets.tmp", "tickets.counter.tmp"] {
-        let directory = tempfile::tempdir().unwrap();
-        let file = open_file(&directory);
-        add_ticket(&file, &issue_ticket(1, 5000)).unwrap();
-        std::fs::create_dir(directory.path().join(name)).unwrap();
-        assert_eq!(set_usage(&file, 3000, 0).unwrap_err().get_code(), "storage_failed");
-        file.close();
-        assert_eq!(list_remaining(&open_file(&directory)), [5000], "{name}");
-    }
+fn ticket_whose_secret_was_not_written_can_be_added_again() {
+    let directories = create_device_with_ticket();
+    let (file, temporary_path) = (open_file(&directories), directories.get_paths()[1].join("tickets.tmp"));
+    fs::create_dir(&temporary_path).unwrap();
+    assert_eq!(add_ticket(&file, &issue_ticket(4, 100)).unwrap_err().get_code(), "storage_failed");
+    assert_eq!(list_remaining(&file), [5000]);
+    fs::remove_dir(temporary_path).unwrap();
+    add_ticket(&file, &issue_ticket(4, 100)).unwrap();
+    drop(file);
+    assert_eq!(list_remaining(&open_file(&directories)), [5000, 100]);
 }
 
 #[test]
-fn second_copy_with_the_same_counter_has_no_tickets_while_the_first_is_open() {
-    let (directory, copy_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let file = open_file(&directory);
-    add_ticket(&file, &issue_ticket(1, 5000)).unwrap();
-    std::fs::copy(&file.path, copy_directory.path().join(FILE_NAME)).unwrap();
-    let open_copy = || TicketFile::open(copy_directory.path(), file.counter_path.clone());
+fn second_copy_with_the_same_state_directory_has_no_tickets_while_the_first_is_open() {
+    let (directories, copy_directory) = (create_device_with_ticket(), tempfile::tempdir().unwrap());
+    let (file, [state, _], copy) = (open_file(&directories), directories.get_paths(), copy_directory.path());
+    fs::copy(&file.path, copy.join(FILE_NAME)).unwrap();
+    let open_copy = || TicketFile::open(Arc::new(DeviceStore::open(&state, copy)), &state, copy);
     assert_eq!(set_usage(&open_copy(), 4000, 0).unwrap_err().get_code(), "tickets_unavailable");
     set_usage(&file, 4000, 0).unwrap();
     file.close();
+    file.store.close();
     assert_eq!(set_usage(&file, 5000, 0).unwrap_err().get_code(), "tickets_unavailable");
     assert_eq!(list_remaining(&open_copy()), [1000]);
 }
@@ -112,19 +143,20 @@ fn replaced_ticket_has_no_value_in_either_order_and_after_a_restore() {
     let (replaced, mut replacement) = (issue_ticket(1, 4000), issue_ticket(4, 2500));
     replacement.revocation = Some(TicketRevocation::sign(replaced.bearer.ticket.key, &create_issuer()));
     for (tickets, expected) in [([&replaced, &replacement], [0, 2500]), ([&replacement, &replaced], [2500, 0])] {
-        let directory = tempfile::tempdir().unwrap();
-        let file = open_file(&directory);
+        let directories = Directories::create();
+        let file = open_file(&directories);
         tickets.iter().for_each(|held| add_ticket(&file, held).unwrap());
         assert_eq!(list_remaining(&file), expected);
-        assert_eq!(list_remaining(&restore_file(file, &encode_checked(VERSION, &[&replaced]))), [0]);
+        file.write_secrets(std::slice::from_ref(&replaced)).unwrap();
+        drop(file);
+        assert_eq!(list_remaining(&open_file(&directories)), [0]);
     }
 }
 
 #[test]
 fn only_an_order_with_the_signature_of_its_issuer_blocks_a_ticket() {
-    let (directory, held) = (tempfile::tempdir().unwrap(), issue_ticket(1, 5000));
-    let (file, ticket) = (open_file(&directory), &held.bearer.ticket);
-    add_ticket(&file, &held).unwrap();
+    let directories = create_device_with_ticket();
+    let (file, ticket) = (open_file(&directories), issue_ticket(1, 5000).bearer.ticket);
     let foreign = TicketRevocation::sign(ticket.key, &SecretKey::from_seed([9; 32]));
     file.block_tickets([TicketRevocation { issuer: ticket.issuer, ..foreign.clone() }, foreign].iter()).unwrap();
     assert_eq!(list_remaining(&file), [5000]);
@@ -133,59 +165,14 @@ fn only_an_order_with_the_signature_of_its_issuer_blocks_a_ticket() {
 }
 
 #[test]
-fn ticket_of_version_1_is_unconfirmed_until_the_upgrade_is_confirmed_once() {
-    let directory = tempfile::tempdir().unwrap();
-    let backup = encode_checked::<ReleasedTicket>(1, &[(issue_ticket(1, 5000).bearer, None, 0)]);
-    restore_file(open_file(&directory), &backup).close();
-    let file = open_file(&directory);
-    assert!(file.list_tickets()[0].is_unconfirmed);
-    file.confirm_upgrade().unwrap();
-    set_usage(&file, 2000, 0).unwrap();
-    let file = restore_file(file, &backup);
-    assert_eq!((file.list_tickets()[0].is_unconfirmed, list_remaining(&file)), (false, vec![3000]));
-}
-
-#[test]
-fn damaged_file_makes_only_the_tickets_unavailable_and_is_kept() {
-    for name in [FILE_NAME, "tickets.counter"] {
-        let directory = tempfile::tempdir().unwrap();
-        let (file, path) = (open_file(&directory), directory.path().join(name));
-        add_ticket(&file, &issue_ticket(1, 5000)).unwrap();
-        file.close();
-        let mut bytes = std::fs::read(&path).unwrap();
-        bytes[20] ^= 1;
-        std::fs::write(&path, &bytes).unwrap();
-        let file = open_file(&directory);
+fn damaged_file_makes_the_tickets_unavailable_and_is_kept() {
+    for name in ["data/tickets", "state/device.redb"] {
+        let directories = create_device_with_ticket();
+        let path = directories.root.path().join(name);
+        let bytes = corrupt_file(&path);
+        let file = open_file(&directories);
         assert!(file.check_available().unwrap_err().to_string().contains(&format!("{name}: the file is corrupt")));
         assert_eq!(add_ticket(&file, &issue_ticket(4, 100)).unwrap_err().get_code(), "tickets_unavailable");
-        assert_eq!(std::fs::read(&path).unwrap(), bytes);
-    }
-}
-
-/// Returns two statement files of one group, the older first.
-fn export_statements() -> [String; 2] {
-    let mut group = TestGroup::new(create_genesis(0));
-    [(); 2].map(|()| {
-        group.join_by_invite();
-        group.certify_checkpoint();
-        Proof::Statement(Box::new(group.export_statement())).to_json()
-    })
-}
-
-#[test]
-fn latest_evidence_outlasts_a_missing_stale_or_corrupt_copy_in_either_directory() {
-    let [stale, latest] = export_statements();
-    for replacement in [None, Some(stale.as_bytes()), Some(&[0xff][..])] {
-        let directory = tempfile::tempdir().unwrap();
-        let mut file = open_file(&directory);
-        file.save_evidence(&GROUP, &latest).unwrap();
-        // Each iteration after the first depends on the copy that the previous one repaired.
-        for evidence_directory in file.get_evidence_directories().iter().rev().cycle().take(3) {
-            file.close();
-            let path = build_evidence_path(evidence_directory, &GROUP);
-            replacement.map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes)).unwrap();
-            file = open_file(&directory);
-            assert_eq!(file.list_evidence().unwrap(), BTreeMap::from([(GROUP, latest.clone())]));
-        }
+        assert_eq!(fs::read(&path).unwrap(), bytes);
     }
 }

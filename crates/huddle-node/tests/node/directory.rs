@@ -27,60 +27,12 @@ fn directory_is_locked_until_the_node_closes_and_keeps_its_key() {
     assert_eq!(device.node.get_public_key(), key);
 }
 
-fn has_import_marker(device: &Device) -> bool {
-    device.directory.path().join(format!("state/{}/imported-key", device.node.get_public_key())).exists()
-}
-
-#[test]
-fn failed_first_start_does_not_mark_the_key_as_imported() {
-    let directory = tempfile::tempdir().unwrap();
-    let state_path = directory.path().join("state");
-    let open_node = || Node::open(create_config(&directory), open_transport(LOOPBACK_UNICAST));
-    fs::write(&state_path, []).unwrap();
-    open_node().unwrap_err();
-    fs::remove_file(&state_path).unwrap();
-    assert!(!has_import_marker(&Device { node: open_node().unwrap(), directory }));
-}
-
-#[test]
-fn key_that_moves_with_a_ticket_file_is_marked_as_imported() {
-    let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
-    device.node.close();
-    fs::write(device.directory.path().join("data/tickets"), []).unwrap();
-    fs::remove_dir_all(device.directory.path().join("state")).unwrap();
-    device.restart_node(LOOPBACK_UNICAST);
-    assert!(has_import_marker(&device));
-}
-
-#[test]
-#[should_panic(expected = "bug 717")]
-fn key_is_marked_as_imported_after_a_start_that_created_only_its_state_directory() {
-    let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
-    device.node.close();
-    let state_path = device.directory.path().join("state");
-    fs::remove_dir_all(&state_path).unwrap();
-    fs::create_dir_all(state_path.join(device.node.get_public_key().to_string())).unwrap();
-    device.restart_node(LOOPBACK_UNICAST);
-    assert!(has_import_marker(&device), "bug 717");
-}
-
-#[test]
-fn confirm_upgrade_removes_the_import_marker() {
-    let mut device = Device::open(open_transport(LOOPBACK_UNICAST));
-    device.node.close();
-    fs::remove_dir_all(device.directory.path().join("state")).unwrap();
-    device.restart_node(LOOPBACK_UNICAST);
-    assert!(has_import_marker(&device));
-    device.node.confirm_upgrade().unwrap();
-    device.restart_node(LOOPBACK_UNICAST);
-    assert!(!has_import_marker(&device));
-}
-
 #[test]
 fn key_and_store_are_private() {
     let device = Device::open(open_transport(LOOPBACK_UNICAST));
     device.node.create_group(GroupSettings::default()).unwrap();
-    for path in [device.directory.path().join("data").join(KEY_FILE_NAME), device.get_store_path()] {
+    let data_paths = [KEY_FILE_NAME, "device-export.redb"].map(|name| device.directory.path().join("data").join(name));
+    for path in data_paths.into_iter().chain([device.get_store_path()]) {
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
     }
 }

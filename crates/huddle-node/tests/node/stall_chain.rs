@@ -1,16 +1,15 @@
-//! The `previous_group` links from a till's latest stall reach all its earlier stalls. Settlement detects a missing
-//! statement only through those links. Each new stall also inherits the ticket blocks of the earlier ones.
+//! Each new stall's statement names all earlier stalls of its till, and the stall inherits their ticket blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
-use huddle_node::engine::{Engine, Phase};
+use huddle_node::engine::{Engine, Phase, Request, SubmissionState};
 use huddle_node::types::{GroupId, Item, PublicKey, SecretKey, TicketRevocation};
 use huddle_node::{Group, KEY_FILE_NAME};
 use rand::prelude::*;
 
-use crate::stalls::{dissolve_group, hand_over_vote, join_staff, wait_for_engine};
+use crate::stalls::{dissolve_group, export_known_stalls, hand_over_vote, join_staff, wait_for_engine};
 use crate::support::*;
 use crate::tickets::{complete_purchase, get_issuer, issue_ticket, issue_vendor_identity};
 
@@ -34,6 +33,8 @@ struct Scenario {
     till: Device,
     /// In the order of creation.
     stall_ids: Vec<GroupId>,
+    /// The stalls that other staff reopened while they were active.
+    replaced_by_staff_ids: Vec<GroupId>,
     /// The contents of the data directory after each creation.
     backups: Vec<BTreeMap<PathBuf, Vec<u8>>>,
     customer_count: u8,
@@ -44,7 +45,8 @@ struct Scenario {
 impl Scenario {
     fn new(seed: u64) -> Self {
         let (till, rng) = (Device::open(open_transport(LOOPBACK_UNICAST)), StdRng::seed_from_u64(seed));
-        Self { till, stall_ids: Vec::new(), backups: Vec::new(), customer_count: 0, blocked_keys: Vec::new(), rng }
+        let (stall_ids, replaced_by_staff_ids, backups, blocked_keys) = Default::default();
+        Self { till, stall_ids, replaced_by_staff_ids, backups, customer_count: 0, blocked_keys, rng }
     }
 
     /// Closes the till, and lists the files of its data directory.
@@ -62,8 +64,9 @@ impl Scenario {
         (status.phase == Phase::Voting && status.store_notice.is_none()).then_some(stall)
     }
 
-    /// Reopens `reopened`, or opens a stall. Asserts that the result is a refusal, the latest stall, or a new one that names
-    /// it and has every block. An active stall is replaced only if it is `reopened`, and not the till's own replacement.
+    /// Reopens `reopened`, or opens a stall. Asserts that the result is a refusal, the latest stall, one that other staff
+    /// replaced while it was active, or a new one that names all others and has every block. An active stall is replaced
+    /// only if it is `reopened`, and not the till's own replacement.
     async fn check_opening(&mut self, reopened: Option<Group>) {
         let latest_id = self.stall_ids.last().copied();
         let expects_latest = self.find_active_stall(latest_id.as_ref()).is_some_and(|latest| {
@@ -78,10 +81,16 @@ impl Scenario {
         let group = match result {
             Ok(group) if Some(group.get_id()) == latest_id => return,
             result if expects_latest => panic!("expected the active stall, got {result:?}"),
+            Ok(group) if self.stall_ids.contains(&group.get_id()) => {
+                assert!(self.replaced_by_staff_ids.contains(&group.get_id()));
+                return assert!(self.find_active_stall(Some(&group.get_id())).is_some());
+            }
             Ok(group) => group,
             Err(error) => return assert_eq!(error.get_code(), "group_unavailable", "{error}"),
         };
-        assert_eq!(group.get_status().unwrap().stall.unwrap().previous_group, latest_id, "{:?}", self.stall_ids);
+        assert_eq!(export_known_stalls(&group), BTreeSet::from_iter(self.stall_ids.iter().copied()));
+        let previous_id = group.get_status().unwrap().stall.unwrap().previous_group;
+        assert!(previous_id == latest_id || previous_id.is_some_and(|id| self.replaced_by_staff_ids.contains(&id)));
         wait_for_engine(&group, |engine, _| self.blocked_keys.iter().all(|key| engine.is_ticket_blocked(key))).await;
         self.stall_ids.push(group.get_id());
         let files = self.close_and_list_files().into_iter().map(|path| (path.clone(), fs::read(path).unwrap()));
@@ -99,7 +108,10 @@ impl Scenario {
                 wait_for_phase(&staff.get_group(), Phase::Dissolved).await;
                 staff.node.open_stall(&issue_vendor_identity()).unwrap()
             }
-            false => staff.node.reopen_stall(&staff.get_group()).unwrap(),
+            false => {
+                self.replaced_by_staff_ids.push(stall.get_id());
+                staff.node.reopen_stall(&staff.get_group()).unwrap()
+            }
         };
         assert_eq!(replacement.get_status().unwrap().stall.unwrap().previous_group, Some(stall.get_id()));
         hand_over_vote(&replacement, &join_staff(&self.till, &replacement).await).await;
@@ -116,7 +128,7 @@ impl Scenario {
         stall.update(queue_block).unwrap();
         self.blocked_keys.push(key);
         // The node copies a block out of the store at its next scan.
-        let path = self.till.directory.path().join("data/ticket-blocks");
+        let path = self.till.directory.path().join("data/device-export.redb");
         let has_key = |bytes: Vec<u8>| bytes.windows(32).any(|window| window == key.0);
         wait_for_engine(stall, |_, _| fs::read(&path).is_ok_and(has_key)).await;
     }
@@ -150,12 +162,13 @@ impl Scenario {
                 complete_purchase(&self.create_customer(), &stall.create_stall_code().unwrap(), "order").await;
             }
             (Action::Draw, Some(stall)) if is_active => {
-                let (customers, code) = ([(); 2].map(|()| self.create_customer()), stall.create_stall_code().unwrap());
-                let [payer, payee] = customers.each_ref().map(|each| each.node.join_group(&code, "customer").unwrap());
-                for group in [&payee, &payer] {
-                    wait_for_phase(group, Phase::Following).await;
-                }
-                complete_transfer(&payer, &payee, 5).await;
+                let customer = self.create_customer();
+                let payer = customer.node.join_group(&stall.create_stall_code().unwrap(), "customer").unwrap();
+                wait_for_phase(&payer, Phase::Following).await;
+                let (id, payee) = ("draw".parse().unwrap(), stall.get_status().unwrap().stall.unwrap().till);
+                let id = payer.submit(id, Request::Transfer { payee, amount: 5, reference: String::new() }).unwrap().id;
+                let submission = await_with_timeout(payer.wait_for_submission(&id)).await.unwrap();
+                assert_eq!(submission.state, SubmissionState::Applied);
             }
             (Action::Dissolve | Action::Delete, Some(stall)) => {
                 if is_active {
@@ -183,7 +196,7 @@ impl Scenario {
 }
 
 #[tokio::test]
-async fn every_new_stall_names_the_latest_one_in_random_sequences() {
+async fn every_new_stall_names_all_earlier_ones_in_random_sequences() {
     use Action::*;
     let actions = [
         Open,

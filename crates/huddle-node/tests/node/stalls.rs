@@ -1,16 +1,41 @@
-//! Which stall a vendor's new stall names as its `previous_group`.
+//! Which stall `open_stall` and `reopen_stall` return, and which other stalls its statement names.
 
+use std::collections::BTreeSet;
 use std::fs;
 
+use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_node::Group;
 use huddle_node::engine::{Engine, ErrorClass, Phase, Request};
-use huddle_node::types::{GroupId, Instant};
+use huddle_node::types::{DirectVerifier, Genesis, GroupId, Instant};
 
 use crate::support::*;
 use crate::tickets::{complete_purchase, issue_ticket, issue_vendor_identity, open_vendor_stall};
 
 fn get_previous_group(group: &Group) -> Option<GroupId> {
     group.get_status().unwrap().stall.unwrap().previous_group
+}
+
+fn export_statement(group: &Group) -> VerifiedStatement {
+    let file = group.update(Engine::export_statement).unwrap().file;
+    match verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap() {
+        Proof::Statement(statement) => *statement,
+        proof => panic!("expected a statement, got {proof}"),
+    }
+}
+
+/// Returns the ids of the stalls that the vendor's key lists in the statement of `group`.
+pub fn export_known_stalls(group: &Group) -> BTreeSet<GroupId> {
+    export_statement(group).get_known_stalls().unwrap().stalls.iter().map(Genesis::compute_group_id).collect()
+}
+
+async fn wait_for_listed_stalls(group: &Group, expected: &[GroupId]) {
+    let expected = BTreeSet::from_iter(expected.iter().copied());
+    await_with_timeout(async {
+        while BTreeSet::from_iter(export_statement(group).iter_listed_stalls()) != expected {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    })
+    .await;
 }
 
 fn open_stall(till: &Device) -> Group {
@@ -115,11 +140,11 @@ async fn deleting_an_empty_stall_keeps_its_successor_the_latest() {
     }
 }
 
-/// Stalls 1 and 3 lose their store and their record, as after `delete` in release 0.3.0.
+/// Stalls 1 and 3 lose their store, and the device has no records, as after `delete` in release 0.3.0.
 #[tokio::test]
 async fn new_stall_names_the_latest_one_across_missing_records() {
     for is_first_store_lost in [false, true] {
-        let (mut till, code, _) = open_vendor_stall();
+        let (mut till, ..) = open_vendor_stall();
         let (mut stall, mut group_ids) = (till.get_group(), Vec::new());
         for index in 0..5 {
             if index > 0 {
@@ -130,11 +155,15 @@ async fn new_stall_names_the_latest_one_across_missing_records() {
             group_ids.push(stall.get_id());
         }
         drop(stall);
-        let (vendor, key) = (code.genesis.extension.vendor.as_ref().unwrap().key, till.node.get_public_key());
         for group_id in [group_ids[1], group_ids[3]] {
             replace_store(&mut till, group_id, None);
-            fs::remove_file(till.directory.path().join(format!("state/{key}/{vendor}.{group_id}.stall"))).unwrap();
         }
+        till.node.close();
+        for name in [format!("state/{}/device.redb", till.node.get_public_key()), "data/device-export.redb".to_owned()]
+        {
+            fs::remove_file(till.directory.path().join(name)).unwrap();
+        }
+        till.restart_node(LOOPBACK_UNICAST);
         if is_first_store_lost {
             replace_store(&mut till, group_ids[0], None);
         }
@@ -322,26 +351,75 @@ async fn staff_of_a_lost_till_open_no_stall_that_omits_it() {
             joined = join_staff(&staff, &open_stall(&till)).await;
         }
         till.node.close();
-        let message = staff.node.open_stall(&issue_vendor_identity()).unwrap_err().to_string();
-        assert!(message.contains(&joined.get_id().to_string()) && message.contains("reopen"), "{message}");
+        let counter = open_stall(&staff);
+        assert!(export_known_stalls(&counter).contains(&joined.get_id()));
+        wait_for_listed_stalls(&counter, &[joined.get_id()]).await;
 
         let replacement = staff.node.reopen_stall(&joined).unwrap();
         assert_eq!(open_stall(&staff).get_id(), replacement.get_id());
         dissolve_group(&replacement).await;
-        assert_eq!(get_previous_group(&open_stall(&staff)), Some(replacement.get_id()));
+        assert_eq!(open_stall(&staff).get_id(), counter.get_id());
+        dissolve_group(&counter).await;
+        assert_eq!(get_previous_group(&open_stall(&staff)), Some(counter.get_id()));
     }
 }
 
-/// A fix needs a genesis that names several predecessors.
+/// Bug 285.
 #[tokio::test]
-#[should_panic(expected = "bug 285")]
 async fn new_stall_names_both_an_own_stall_and_that_of_a_lost_till() {
     let (till, _, staff) = open_vendor_stall();
-    dissolve_group(&open_stall(&staff)).await;
-    join_staff(&staff, &till.get_group()).await;
+    let own = open_stall(&staff);
+    dissolve_group(&own).await;
+    let lost = join_staff(&staff, &till.get_group()).await;
     till.node.close();
-    let previous_ids = staff.node.list_previous_stalls(&open_stall(&staff)).unwrap();
-    assert_eq!(previous_ids.len(), 2, "bug 285: the new stall names one of two branches");
+    assert_eq!(export_known_stalls(&open_stall(&staff)), [own.get_id(), lost.get_id()].into());
+}
+
+#[tokio::test]
+async fn new_stall_names_two_lost_stalls_that_do_not_name_each_other_after_a_move() {
+    let (till, _, mut staff) = open_vendor_stall();
+    let lost_ids = [join_staff(&staff, &till.get_group()).await.get_id(), open_stall(&staff).get_id()];
+    lost_ids.iter().for_each(|&group_id| replace_store(&mut staff, group_id, None));
+    staff.node.close();
+    fs::remove_dir_all(staff.directory.path().join("state")).unwrap();
+    staff.restart_node(LOOPBACK_UNICAST);
+    let stall = open_stall(&staff);
+    assert_eq!(export_known_stalls(&stall), lost_ids.into());
+    assert_eq!(BTreeSet::from_iter(staff.node.list_known_stalls(&stall).unwrap()), lost_ids.into());
+}
+
+#[tokio::test]
+async fn statement_of_an_earlier_stall_names_the_later_ones() {
+    let (till, ..) = open_vendor_stall();
+    let first = till.get_group();
+    dissolve_group(&first).await;
+    let second = open_stall(&till);
+    assert_eq!(export_known_stalls(&first), [second.get_id()].into());
+    assert_eq!(export_statement(&second).iter_listed_stalls().count(), 0);
+}
+
+/// The till never joins the staff of these stalls, and their only device is then lost.
+#[tokio::test]
+async fn statement_of_the_till_lists_the_stalls_that_its_staff_opened_before_and_after_joining() {
+    let (till, _, staff) = open_vendor_stall();
+    let earlier = open_stall(&staff);
+    dissolve_group(&earlier).await;
+    join_staff(&staff, &till.get_group()).await;
+    wait_for_listed_stalls(&till.get_group(), &[earlier.get_id()]).await;
+    let later = open_stall(&staff);
+    wait_for_listed_stalls(&till.get_group(), &[earlier.get_id(), later.get_id()]).await;
+}
+
+/// Bug 701.
+#[tokio::test]
+async fn closing_statement_of_former_staff_that_is_a_customer_has_the_vendors_signature() {
+    let (till, _, staff) = open_vendor_stall();
+    let earlier = open_stall(&staff);
+    dissolve_and_delete_group(&staff, &earlier).await;
+    join_staff(&staff, &till.get_group()).await;
+    return_as_customer(&staff, &till.get_group()).await;
+    dissolve_group(&till.get_group()).await;
+    assert_eq!(export_known_stalls(&staff.get_group()), [earlier.get_id()].into());
 }
 
 /// Has staff reopen a working stall, and its till join the successor. Returns whether `open_stall` on that till returns its own.
@@ -361,14 +439,14 @@ async fn working_till_returns_its_stall_after_joining_the_successor() {
     assert!(open_stall_after_joining_successor(false).await);
 }
 
+/// Bug 294.
 #[tokio::test]
-#[should_panic(expected = "bug 294")]
 async fn working_till_returns_its_stall_after_the_successor_has_dissolved() {
-    assert!(open_stall_after_joining_successor(true).await, "bug 294: the till founded a third stall");
+    assert!(open_stall_after_joining_successor(true).await, "the till founded a third stall");
 }
 
 #[tokio::test]
-async fn new_stall_names_the_tills_own_stall_and_not_a_later_counter() {
+async fn new_stall_names_the_tills_own_stall_and_a_later_counter() {
     for is_counter_dissolved in [false, true] {
         let (till, _, other_till) = open_vendor_stall();
         let first = till.get_group();
@@ -379,7 +457,9 @@ async fn new_stall_names_the_tills_own_stall_and_not_a_later_counter() {
             dissolve_group(&counter).await;
             wait_for_phase(&joined, Phase::Dissolved).await;
         }
-        assert_eq!(get_previous_group(&open_stall(&till)), Some(first.get_id()), "{is_counter_dissolved}");
+        let stall = open_stall(&till);
+        assert_eq!(export_known_stalls(&stall), [first.get_id(), counter.get_id()].into());
+        assert_eq!(get_previous_group(&stall), Some(if is_counter_dissolved { counter } else { first }.get_id()));
     }
 }
 
@@ -396,31 +476,22 @@ async fn staff_continue_the_stall_that_they_took_over_and_not_an_earlier_one() {
     assert_eq!(get_previous_group(&open_stall(&staff)), Some(stall.get_id()));
 }
 
-/// Has staff leave and delete a stall without a sale. Returns whether their device keeps its statement.
-async fn leave_and_delete_empty_stall(is_till_reachable: bool) -> bool {
-    let (till, _, mut staff) = open_vendor_stall();
-    join_staff(&staff, &till.get_group()).await;
-    if !is_till_reachable {
-        till.node.close();
-        staff.restart_node(LOOPBACK_UNICAST);
-    }
-    let joined = staff.get_group();
-    joined.update(Engine::leave).unwrap();
-    wait_for_phase(&joined, if is_till_reachable { Phase::Left } else { Phase::Leaving }).await;
-    staff.node.delete_group(joined.get_id(), true).unwrap();
-    staff.node.list_ticket_evidence().unwrap().contains_key(&joined.get_id())
-}
-
+/// Bug 288: the device cannot tell a lost till from one that still sells, so it keeps no statement. It keeps the stall's
+/// genesis record, with which the operator can declare the stall lost.
 #[tokio::test]
-async fn leaver_keeps_no_empty_statement_of_a_stall_that_may_still_sell() {
+async fn leaver_keeps_the_record_but_no_empty_statement_of_a_stall_that_may_still_sell() {
     for is_till_reachable in [true, false] {
-        assert!(!leave_and_delete_empty_stall(is_till_reachable).await, "{is_till_reachable}");
+        let (till, _, mut staff) = open_vendor_stall();
+        join_staff(&staff, &till.get_group()).await;
+        if !is_till_reachable {
+            till.node.close();
+            staff.restart_node(LOOPBACK_UNICAST);
+        }
+        let joined = staff.get_group();
+        joined.update(Engine::leave).unwrap();
+        wait_for_phase(&joined, if is_till_reachable { Phase::Left } else { Phase::Leaving }).await;
+        staff.node.delete_group(joined.get_id(), true).unwrap();
+        assert!(staff.node.list_ticket_evidence().unwrap().is_empty(), "{is_till_reachable}");
+        assert_eq!(export_known_stalls(&open_stall(&staff)), [joined.get_id()].into());
     }
-}
-
-/// A fix needs an input that distinguishes a lost till from an unreachable one.
-#[tokio::test]
-#[should_panic(expected = "bug 288")]
-async fn leaver_keeps_the_statement_of_an_empty_stall_whose_till_is_lost() {
-    assert!(leave_and_delete_empty_stall(false).await, "bug 288: no device has the stall's statement");
 }

@@ -185,3 +185,19 @@ async fn purchase_id_sent_concurrently_to_two_stalls_of_a_vendor_is_accepted_by_
         assert_eq!(send_purchase(&stalls[1 - accepted_index]).unwrap_err().get_code(), "ambiguous_group");
     }
 }
+
+/// Bug 871: neither stall replaces another, so only the recorded vendor relates them.
+#[tokio::test]
+async fn id_from_a_lost_store_is_refused_at_the_stalls_of_its_vendor_only() {
+    let (_till, code, mut customer) = open_vendor_stall();
+    let group_id = complete_purchase(&customer, &code, "order").await.get_id();
+    crate::stalls::replace_store(&mut customer, group_id, None);
+    let (other_till, parallel_code, _) = open_vendor_stall();
+    let result = customer.node.pay_stall(&parallel_code, "customer", "order".parse().unwrap(), 5, String::new());
+    assert_eq!(result.unwrap_err().get_code(), "ambiguous_group");
+
+    let name = "Crepes".parse().unwrap();
+    let other_vendor = VendorIdentity::issue(name, Currency::default(), 100, KeySeed([3; 32]), &get_issuer());
+    let replacement = other_till.node.reopen_stall(&other_till.node.open_stall(&other_vendor).unwrap()).unwrap();
+    complete_purchase(&customer, &replacement.create_stall_code().unwrap(), "order").await;
+}

@@ -1,0 +1,187 @@
+//! What a device knows beyond its groups' stores: one transactional file in the state directory.
+//!
+//! The file survives a restore of the data directory. Its *export* in the data directory survives a move to another
+//! device. Opening merges the two by [`Tables::merge_row`], and reads are served from memory, so they also work on a
+//! full disk.
+//!
+//! If the file is damaged, or another node with this key has it, the export takes its role for everything but tickets.
+
+mod replica;
+mod tables;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use huddle_engine::FailureStore;
+use huddle_types::{EntryTag, GroupId};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
+
+pub(crate) use self::replica::Durability;
+use self::replica::Replica;
+pub(crate) use self::tables::{Row, StallRecord, SubmissionFingerprint, Tables, TicketRecord};
+use crate::directory::create_private_file;
+use crate::error::{PathContext, Result};
+
+pub(crate) const STORE_FILE_NAME: &str = "device.redb";
+pub(crate) const EXPORT_FILE_NAME: &str = "device-export.redb";
+/// Releases 0.2 to 0.4 lock the same file before they use the tickets.
+const LOCK_FILE_NAME: &str = "tickets.lock";
+pub(crate) const TICKET_REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
+
+pub(crate) struct DeviceStore(Mutex<State>);
+
+struct State {
+    tables: Tables,
+    /// The file in the state directory, or why it is unavailable.
+    primary: Result<Replica, String>,
+    /// `None` once the store is closed.
+    export: Option<Replica>,
+    lock_file: Option<File>,
+}
+
+fn lock_state_directory(state_directory: &Path) -> Result<File> {
+    let path = state_directory.join(LOCK_FILE_NAME);
+    let file = create_private_file(&path).with_path(&path)?;
+    let result = flock(&file, FlockOperation::NonBlockingLockExclusive).map_err(|errno| match errno {
+        Errno::WOULDBLOCK => io::Error::other("another node with this key is running; stop it, and restart this one"),
+        errno => errno.into(),
+    });
+    result.map(|()| file).with_path(&path)
+}
+
+impl DeviceStore {
+    /// Opens the store in the key's `state_directory`, and merges it with the export in `data_directory`. No fault of
+    /// either file fails this call.
+    pub fn open(state_directory: &Path, data_directory: &Path) -> Self {
+        let mut lock_file = None;
+        let opened = lock_state_directory(state_directory).and_then(|file| {
+            lock_file = Some(file);
+            Replica::open_primary(state_directory.join(STORE_FILE_NAME))
+        });
+        let (mut primary, mut rows) = match opened {
+            Ok((replica, rows)) => (Ok(replica), rows),
+            Err(error) => {
+                tracing::warn!(%error, "the device store is unavailable, and with it the tickets");
+                (Err(error.to_string()), Vec::new())
+            }
+        };
+        let (mut export, exported_rows) = Replica::open_export(data_directory.join(EXPORT_FILE_NAME));
+        let (mut tables, mut exported_tables) = (Tables::from_rows(&rows), Tables::from_rows(&exported_rows));
+        let imported_rows = Vec::from_iter(exported_rows.into_iter().filter_map(|row| tables.merge_row(row)));
+        if let Ok(primary) = &mut primary {
+            primary.queue_rows(&imported_rows);
+            rows.extend(imported_rows);
+            rows.retain(|row| exported_tables.insert_row(row));
+            export.queue_rows(&rows);
+        }
+        let mut state = State { tables, primary, export: Some(export), lock_file };
+        if let Err(error) = state.write_replicas(&[], Durability::Synced) {
+            tracing::warn!(%error, "failed to write the device store");
+        }
+        Self(Mutex::new(state))
+    }
+
+    /// Refuses all later writes, and lets another node open the store.
+    pub fn close(&self) {
+        let state = &mut *self.0.lock();
+        (state.primary, state.export) = (Err(crate::device::CLOSED_REASON.to_owned()), None);
+        if let Some(Err(error)) = state.lock_file.take().map(|file| flock(&file, FlockOperation::Unlock)) {
+            tracing::warn!(%error, "failed to unlock the device store");
+        }
+    }
+
+    /// Fails with the cause if the file in the state directory is unavailable. Only that file proves a ticket's usage.
+    pub fn check_primary(&self) -> Result<(), String> {
+        self.0.lock().primary.as_ref().map(drop).map_err(String::clone)
+    }
+
+    /// Locks the tables for reading. Do not call into a group meanwhile, because engines call this store.
+    pub fn lock_tables(&self) -> MappedMutexGuard<'_, Tables> {
+        MutexGuard::map(self.0.lock(), |state| &mut state.tables)
+    }
+
+    /// Inserts or replaces `rows` in one durable transaction. After an error they are not visible, but a restart may
+    /// find all of them.
+    pub fn commit_rows(&self, rows: &[Row]) -> Result<()> {
+        let state = &mut *self.0.lock();
+        state.write_replicas(rows, Durability::Synced)?;
+        rows.iter().for_each(|row| _ = state.tables.insert_row(row));
+        Ok(())
+    }
+
+    /// Merges `rows` into the tables, and writes what is new. After an error they stay visible, and each later write
+    /// retries them.
+    pub fn merge_rows(&self, rows: impl IntoIterator<Item = Row>, durability: Durability) -> Result<()> {
+        let state = &mut *self.0.lock();
+        let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| state.tables.merge_row(row)));
+        state.primary.iter_mut().chain(&mut state.export).for_each(|replica| replica.queue_rows(&new_rows));
+        state.write_replicas(&[], durability)
+    }
+
+    /// Fails unless both the file and its export durably hold every row.
+    pub fn sync_replicas(&self) -> Result<()> {
+        self.check_primary().map_err(huddle_engine::Error::Storage)?;
+        let state = &mut *self.0.lock();
+        let mut replicas = state.primary.iter_mut().chain(&mut state.export);
+        replicas.try_for_each(|replica| replica.write_rows(&[], Durability::Synced))
+    }
+
+    /// Records the `fingerprints` of submissions in `group_id`.
+    pub fn record_submissions(
+        &self,
+        group_id: GroupId,
+        fingerprints: impl IntoIterator<Item = SubmissionFingerprint>,
+        durability: Durability,
+    ) -> Result<()> {
+        self.merge_rows(fingerprints.into_iter().map(|fingerprint| Row::Submission(group_id, fingerprint)), durability)
+    }
+
+    /// Returns the tags of the withdrawn requests of `group_id`, for its engine.
+    pub fn get_failure_store(self: &Arc<Self>, group_id: GroupId) -> Box<dyn FailureStore> {
+        Box::new(WithdrawnTags { store: self.clone(), group_id })
+    }
+}
+
+impl State {
+    /// Writes the queued rows and `rows`. A failure of the export counts only while it is the only replica.
+    fn write_replicas(&mut self, rows: &[Row], durability: Durability) -> Result<()> {
+        let export =
+            (self.export.as_mut()).ok_or_else(|| huddle_engine::Error::Storage("the node is closed".into()))?;
+        let Ok(primary) = &mut self.primary else { return export.write_rows(rows, durability) };
+        let result = primary.write_rows(rows, durability);
+        // The export must never be ahead in a ticket's usage.
+        if result.is_ok() {
+            export.queue_rows(rows);
+        }
+        // One sync suffices for a purchase, because its ticket cannot be spent after a move anyway.
+        let is_purchase = !rows.is_empty() && rows.iter().all(|row| matches!(row, Row::Ticket(..)));
+        if let Err(error) = export.write_rows(&[], if is_purchase { Durability::Unsynced } else { durability }) {
+            tracing::debug!(%error, "failed to write the export of the device store");
+        }
+        result
+    }
+}
+
+struct WithdrawnTags {
+    store: Arc<DeviceStore>,
+    group_id: GroupId,
+}
+
+impl FailureStore for WithdrawnTags {
+    fn save_tag(&self, tag: EntryTag) -> io::Result<()> {
+        self.store.commit_rows(&[Row::WithdrawnTag(self.group_id, tag)]).map_err(|error| match error {
+            crate::Error::File { cause, .. } => cause,
+            error => io::Error::other(error),
+        })
+    }
+
+    fn contains_tag(&self, tag: EntryTag) -> io::Result<bool> {
+        Ok(self.store.lock_tables().is_tag_withdrawn(self.group_id, tag))
+    }
+}

@@ -1,0 +1,258 @@
+//! The content of the device store, and the one rule by which two copies of it are merged.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use huddle_engine::{HeldTicket, TicketUsage};
+use huddle_ledger::{Proof, verify_proof_file};
+use huddle_types::{
+    Amount, DirectVerifier, DoubleDrawProof, EntryTag, Genesis, GroupId, Item, PublicKey, TicketRevocation,
+    TimestampMs, codec,
+};
+use serde::{Deserialize, Serialize};
+
+/// The hash of a submission's id, or the tag of its entry.
+pub(crate) type SubmissionFingerprint = [u8; 6];
+/// The keys of a ticket's issuer and of the ticket.
+type TicketKeys = (PublicKey, PublicKey);
+
+/// One row of a table. No row is ever deleted. The encoding is stored, so variants can only be appended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Row {
+    /// By the ticket's key.
+    Ticket(PublicKey, TicketRecord),
+    Submission(GroupId, SubmissionFingerprint),
+    WithdrawnTag(GroupId, EntryTag),
+    /// The vendor of a group that has run on this device, or `None` if the group has no vendor identity.
+    GroupVendor(GroupId, Option<PublicKey>),
+    Stall(GroupId, Box<StallRecord>),
+    /// The stall that this device last opened, reopened, joined or took over. A later choice has a higher `sequence`.
+    CurrentStall {
+        vendor: PublicKey,
+        sequence: u64,
+        group_id: GroupId,
+    },
+    Revocation(Box<TicketRevocation>),
+    DoubleDrawProof(Box<DoubleDrawProof>),
+    /// The statement which shows that the group gave ticket value back, or that it closed without a sale.
+    Evidence(GroupId, String),
+}
+
+/// What a restore of the data directory must not take back from a ticket.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TicketRecord {
+    /// The highest signed offset so far. A copy with a higher one is newer than this record.
+    pub max_signed_end: Amount,
+    /// Includes the offsets that are reserved for a purchase whose entry its group's store may still lack.
+    pub usage: TicketUsage,
+    pub is_unverified: bool,
+    pub is_unconfirmed: bool,
+    pub is_blocked: bool,
+}
+
+/// A stall of whose staff this device is or was.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StallRecord {
+    pub vendor: PublicKey,
+    pub previous_group: Option<GroupId>,
+    pub created_ms: TimestampMs,
+    /// Whether this device's key founded the stall.
+    pub is_till: bool,
+    /// `None` if release 0.4 recorded the stall, and its store has not opened since.
+    pub genesis: Option<Genesis>,
+}
+
+#[derive(Default)]
+pub(crate) struct Tables {
+    tickets: BTreeMap<PublicKey, TicketRecord>,
+    submissions: BTreeMap<GroupId, BTreeSet<SubmissionFingerprint>>,
+    withdrawn_tags: BTreeSet<(GroupId, [u8; 6])>,
+    group_vendors: BTreeMap<GroupId, Option<PublicKey>>,
+    stalls: BTreeMap<GroupId, StallRecord>,
+    current_stalls: BTreeMap<PublicKey, (u64, GroupId)>,
+    revocations: BTreeMap<TicketKeys, TicketRevocation>,
+    proofs: BTreeMap<TicketKeys, DoubleDrawProof>,
+    evidence: BTreeMap<GroupId, String>,
+}
+
+impl Row {
+    /// Returns `None` unless `item` blocks a ticket.
+    pub fn from_ticket_block(item: Item) -> Option<Self> {
+        match item {
+            Item::RevokeTicket(revocation) => Some(Self::Revocation(revocation)),
+            Item::BlockTicket(proof) => Some(Self::DoubleDrawProof(proof)),
+            _ => None,
+        }
+    }
+
+    /// Returns bytes that are equal exactly for rows of which one replaces the other.
+    pub fn encode_key(&self) -> Vec<u8> {
+        match self {
+            Self::Ticket(key, _) => codec::encode(&(0u8, key)),
+            Self::Submission(group_id, fingerprint) => codec::encode(&(1u8, group_id, fingerprint)),
+            Self::WithdrawnTag(group_id, tag) => codec::encode(&(2u8, group_id, tag)),
+            Self::GroupVendor(group_id, _) => codec::encode(&(3u8, group_id)),
+            Self::Stall(group_id, _) => codec::encode(&(4u8, group_id)),
+            Self::CurrentStall { vendor, .. } => codec::encode(&(5u8, vendor)),
+            Self::Revocation(revocation) => codec::encode(&(6u8, revocation.issuer, revocation.key)),
+            Self::DoubleDrawProof(proof) => codec::encode(&(7u8, proof.ticket.issuer, proof.ticket.key)),
+            Self::Evidence(group_id, _) => codec::encode(&(8u8, group_id)),
+        }
+    }
+}
+
+impl TicketRecord {
+    /// Returns the record of `held`, whose last one was `previous`.
+    pub fn from_ticket(held: &HeldTicket, previous: Option<&Self>) -> Self {
+        Self {
+            max_signed_end: held.get_signed_end().max(previous.map_or(0, |record| record.max_signed_end)),
+            usage: held.usage.clone(),
+            is_unverified: held.is_unverified,
+            is_unconfirmed: held.is_unconfirmed,
+            is_blocked: held.is_blocked,
+        }
+    }
+
+    pub fn apply_to_ticket(&self, held: &mut HeldTicket) {
+        (held.usage, held.is_unverified, held.is_unconfirmed, held.is_blocked) =
+            (self.usage.clone(), self.is_unverified, self.is_unconfirmed, self.is_blocked);
+    }
+
+    /// Takes the usage of `copy` if that has signed more, which happens only after a rollback of the state directory.
+    pub fn adopt_newer_usage(&mut self, copy: &Self) {
+        if copy.max_signed_end > self.max_signed_end {
+            (self.max_signed_end, self.usage) = (copy.max_signed_end, copy.usage.clone());
+        }
+    }
+}
+
+impl StallRecord {
+    /// Returns `None` unless `genesis` has a vendor identity.
+    pub fn from_genesis(genesis: &Genesis, own_key: &PublicKey) -> Option<Self> {
+        let proof = genesis.extension.vendor.as_ref()?;
+        Some(Self {
+            vendor: proof.key,
+            previous_group: proof.previous_group,
+            created_ms: genesis.created_ms,
+            is_till: genesis.founder == *own_key,
+            genesis: Some(genesis.clone()),
+        })
+    }
+}
+
+/// Returns the log length that the proof file `statement` proves, or `None` if it does not verify.
+fn verify_log_length(statement: &str) -> Option<u64> {
+    match verify_proof_file(statement.as_bytes(), None, &DirectVerifier) {
+        Ok(Proof::Statement(statement)) => Some(statement.log().length()),
+        _ => None,
+    }
+}
+
+/// Returns whether `map` has changed.
+fn replace_value<K: Ord, V: Clone + PartialEq>(map: &mut BTreeMap<K, V>, key: K, value: &V) -> bool {
+    map.insert(key, value.clone()).as_ref() != Some(value)
+}
+
+impl Tables {
+    pub(super) fn from_rows(rows: &[Row]) -> Self {
+        let mut tables = Self::default();
+        rows.iter().for_each(|row| _ = tables.insert_row(row));
+        tables
+    }
+
+    /// Inserts `row`, or replaces the one with its key. Returns whether that is a change.
+    pub(super) fn insert_row(&mut self, row: &Row) -> bool {
+        match row {
+            Row::Ticket(key, record) => replace_value(&mut self.tickets, *key, record),
+            Row::Submission(group_id, fingerprint) => {
+                self.submissions.entry(*group_id).or_default().insert(*fingerprint)
+            }
+            Row::WithdrawnTag(group_id, tag) => self.withdrawn_tags.insert((*group_id, tag.0)),
+            Row::GroupVendor(group_id, vendor) => replace_value(&mut self.group_vendors, *group_id, vendor),
+            Row::Stall(group_id, record) => replace_value(&mut self.stalls, *group_id, record),
+            Row::CurrentStall { vendor, sequence, group_id } => {
+                replace_value(&mut self.current_stalls, *vendor, &(*sequence, *group_id))
+            }
+            Row::Revocation(order) => replace_value(&mut self.revocations, (order.issuer, order.key), order),
+            Row::DoubleDrawProof(proof) => {
+                replace_value(&mut self.proofs, (proof.ticket.issuer, proof.ticket.key), proof)
+            }
+            Row::Evidence(group_id, statement) => replace_value(&mut self.evidence, *group_id, statement),
+        }
+    }
+
+    /// Merges `row`, which may be stale or from another device, and returns the row that has changed. Each table is a
+    /// union, and the later of two rows with one key prevails. A ticket that only the other copy has may have been spent
+    /// there since, and so becomes unverified.
+    pub(super) fn merge_row(&mut self, mut row: Row) -> Option<Row> {
+        let is_later = match &mut row {
+            Row::Ticket(key, record) => {
+                let unverified = || TicketRecord { is_unverified: true, ..record.clone() };
+                let mut merged = self.tickets.get(key).cloned().unwrap_or_else(unverified);
+                merged.adopt_newer_usage(record);
+                *record = merged;
+                true
+            }
+            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::Stall(group_id, record) => {
+                self.stalls.get(group_id).is_none_or(|own| own.genesis.is_none() && record.genesis.is_some())
+            }
+            Row::CurrentStall { vendor, sequence, .. } => {
+                self.current_stalls.get(vendor).is_none_or(|(own_sequence, _)| own_sequence < sequence)
+            }
+            Row::Revocation(order) => !self.revocations.contains_key(&(order.issuer, order.key)),
+            Row::DoubleDrawProof(proof) => !self.proofs.contains_key(&(proof.ticket.issuer, proof.ticket.key)),
+            Row::Evidence(group_id, statement) => (self.evidence.get(group_id))
+                .is_none_or(|own| own != statement && verify_log_length(own) < verify_log_length(statement)),
+        };
+        (is_later && self.insert_row(&row)).then_some(row)
+    }
+
+    /// Also returns those of the tickets whose secrets a restore has removed.
+    pub fn get_ticket_records(&self) -> &BTreeMap<PublicKey, TicketRecord> {
+        &self.tickets
+    }
+
+    /// Iterates over the groups for which one of `fingerprints` is recorded.
+    pub fn iter_submission_groups(&self, fingerprints: &[SubmissionFingerprint]) -> impl Iterator<Item = GroupId> {
+        let has_match = |recorded: &BTreeSet<_>| fingerprints.iter().any(|fingerprint| recorded.contains(fingerprint));
+        self.submissions.iter().filter(move |(_, recorded)| has_match(recorded)).map(|(&group_id, _)| group_id)
+    }
+
+    pub fn is_tag_withdrawn(&self, group_id: GroupId, tag: EntryTag) -> bool {
+        self.withdrawn_tags.contains(&(group_id, tag.0))
+    }
+
+    /// Returns whether `group_id` is a stall of `vendor`, or `None` if it last ran under a release before 0.5.
+    pub fn is_stall_of_vendor(&self, group_id: GroupId, vendor: PublicKey) -> Option<bool> {
+        self.group_vendors.get(&group_id).map(|recorded| *recorded == Some(vendor))
+    }
+
+    /// Returns the known stalls of `vendor`.
+    pub fn list_stalls(&self, vendor: PublicKey) -> BTreeMap<GroupId, StallRecord> {
+        let stalls = self.stalls.iter().filter(|(_, record)| record.vendor == vendor);
+        stalls.map(|(&group_id, record)| (group_id, record.clone())).collect()
+    }
+
+    pub fn get_current_stall(&self, vendor: PublicKey) -> Option<GroupId> {
+        self.current_stalls.get(&vendor).map(|&(_, group_id)| group_id)
+    }
+
+    /// Returns the row that makes `group_id` the current stall of `vendor`, unless it is.
+    pub fn build_current_stall_row(&self, vendor: PublicKey, group_id: GroupId) -> Option<Row> {
+        let current = self.current_stalls.get(&vendor);
+        let sequence = current.map_or(0, |(sequence, _)| sequence + 1);
+        current.is_none_or(|&(_, id)| id != group_id).then_some(Row::CurrentStall { vendor, sequence, group_id })
+    }
+
+    pub fn get_revocations(&self) -> &BTreeMap<TicketKeys, TicketRevocation> {
+        &self.revocations
+    }
+
+    pub fn get_double_draw_proofs(&self) -> &BTreeMap<TicketKeys, DoubleDrawProof> {
+        &self.proofs
+    }
+
+    pub fn get_evidence(&self) -> &BTreeMap<GroupId, String> {
+        &self.evidence
+    }
+}
