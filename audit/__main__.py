@@ -24,7 +24,6 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="record a history in a new directory, and check it")
     run.add_argument("--binary", type=Path, default=Path("target/debug/huddle"))
-    run.add_argument("--old-binary", type=Path, help="form the group on this build, and then upgrade it to --binary")
     run.add_argument("--members", type=int, default=7, choices=range(5, 49), metavar="5..48")
     run.add_argument("--staff", type=int, help="run a stall with this many staff devices; other members are customers")
     run.add_argument("--hops", type=int, default=1, choices=range(1, 5), help="radio hops between the farthest nodes")
@@ -52,7 +51,7 @@ def record_history(arguments: argparse.Namespace) -> None:
             run_stall_audit(stall, arguments.members, arguments.staff, arguments.rate, arguments.seed, fault_names)
     else:
         with closing(Cluster(*options)) as cluster:
-            run_audit(cluster, arguments.members, arguments.rate, arguments.seed, fault_names, arguments.old_binary)
+            run_audit(cluster, arguments.members, arguments.rate, arguments.seed, fault_names)
 
 
 def main() -> int:

@@ -39,15 +39,15 @@ class Cluster:
     def get_next_directory(self) -> Path:
         return self.output_directory / f"node{len(self.nodes)}"
 
-    def start_node(self, binary: Path | None = None) -> Node:
-        index, binary = len(self.nodes), binary or self.binary
-        node = Node(index, binary, self.get_next_directory(), self.proxy.get_transport(index), self.recorder)
+    def start_node(self) -> Node:
+        index = len(self.nodes)
+        node = Node(index, self.binary, self.get_next_directory(), self.proxy.get_transport(index), self.recorder)
         self.nodes.append(node)
         return node
 
-    def add_member(self, binary: Path | None = None) -> Node:
+    def add_member(self) -> Node:
         """Starts a node that founds or joins the group, and credits it with 100.00."""
-        node = self.start_node(binary)
+        node = self.start_node()
         if self.members:
             status = self.join_group(node)
         else:

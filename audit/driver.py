@@ -2,7 +2,6 @@
 
 import random
 import time
-from pathlib import Path
 
 from .cluster import Cluster
 from .faults import Faults
@@ -10,18 +9,15 @@ from .node import Node
 from .workload import Workload
 
 
-def run_audit(
-    cluster: Cluster, member_count: int, rate: float, seed: int, fault_names: list[str], old_binary: Path | None
-) -> None:
+def run_audit(cluster: Cluster, member_count: int, rate: float, seed: int, fault_names: list[str]) -> None:
     workload = Workload(cluster, seed, rate / member_count)
     for _ in range(member_count):
-        cluster.add_member(old_binary)
+        cluster.add_member()
     for node in cluster.members:
         workload.start_clients(node)
     try:
         faults = Faults(cluster, workload, seed)
-        names = ["upgrade_all", *fault_names] if old_binary else fault_names
-        inject_faults(cluster, faults, names, random.Random(seed))
+        inject_faults(cluster, faults, fault_names, random.Random(seed))
         faults.dissolve_and_roll_back()
     except TimeoutError as error:
         cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})

@@ -198,16 +198,14 @@ class Faults:
             self.kill_minority()
             self.kill_half()
 
-    def upgrade_all(self) -> None:
-        """Restarts the group on the audited binary, after skipped turns that vary the slot order in the journals."""
+    def skip_turns_and_kill_all(self) -> None:
+        """Restarts the group after skipped turns that vary the slot order in the journals."""
         time.sleep(3)
         for node in self._sample_half():
             node.process.send_signal(signal.SIGSTOP)
             time.sleep(0.6)
             node.process.send_signal(signal.SIGCONT)
             time.sleep(0.6)
-        for node in self._cluster.members:
-            node.binary = self._cluster.binary
         self.kill_all()
 
     def dissolve_and_roll_back(self) -> None:
@@ -311,8 +309,8 @@ class Faults:
         return [node for node in self._cluster.members if node not in nodes]
 
 
-FIXED_POSITION_FAULT_NAMES = ("upgrade_all", "dissolve_and_roll_back")
-OPTIONAL_FAULT_NAMES = ("overload_and_kill",)
+FIXED_POSITION_FAULT_NAMES = ("dissolve_and_roll_back",)
+OPTIONAL_FAULT_NAMES = ("overload_and_kill", "skip_turns_and_kill_all")
 FAULT_NAMES = [
     name
     for name in vars(Faults)

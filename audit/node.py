@@ -44,7 +44,6 @@ class Node:
         start = self._recorder.get_time()
         options = ["--supervised", f"--data-dir={self.directory}", f"--transport={self._transport}"]
         pipe = subprocess.PIPE
-        # A released binary that is upgraded later has no `--state-dir`.
         environment = {**os.environ, "HUDDLE_STATE_DIR": f"{self.directory}.state"}
         # The node inherits an ignored SIGXFSZ and logs to a pipe, so RLIMIT_FSIZE only fails its writes to the store.
         self.process = subprocess.Popen(

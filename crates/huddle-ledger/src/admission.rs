@@ -61,17 +61,6 @@ impl Ledger {
         }
     }
 
-    /// Returns whether a `Join` by `key` would give a ticket holder the vote or the host role that its account once had.
-    /// Before version 4 the ledger executes such an entry, so honest voters do not carry it.
-    pub fn would_restore_former_role(&self, key: &PublicKey, credential: &Credential) -> bool {
-        let has_former_role = |account: &Account| {
-            self.is_host(account.id) || self.genesis.admits_as_customer(credential) && !account.extension.is_customer
-        };
-        !self.genesis.is_v4()
-            && matches!(credential, Credential::Ticket(_))
-            && self.find_account(key).is_some_and(|account| !account.is_open() && has_former_role(account))
-    }
-
     fn has_account_capacity(&self) -> bool {
         self.state.accounts.len() < MAX_ACTIVE_ACCOUNTS && self.state.account_count < MAX_ACCOUNTS
     }

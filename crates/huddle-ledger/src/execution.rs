@@ -84,13 +84,6 @@ impl Ledger {
                 && !self.state.is_dissolved
                 && signed.verify(&self.group, &*self.verifier)
         };
-        if let Item::Carried(signed) = item
-            && signed.entries.operations.iter().any(|operation| {
-                matches!(operation, Operation::Join(join) if self.would_restore_former_role(&signed.key, &join.admission.credential))
-            })
-        {
-            return false;
-        }
         self.has_effect(item)
             || match item {
                 Item::Carried(signed) => is_early(signed),

@@ -194,38 +194,14 @@ impl Ledger {
     }
 
     /// Returns whether a voter is neither silent nor heard since the block at `height`.
-    pub fn has_unheard_voter(&self, height: Height) -> bool {
+    fn has_unheard_voter(&self, height: Height) -> bool {
         self.roster.voters.iter().any(|voter| !self.is_silent(voter) && !self.is_heard_since(voter, height))
-    }
-
-    /// Returns whether a voter counts as live before version 4, although it has not been heard since the block at `height`.
-    pub fn has_unheard_live_voter(&self, height: Height) -> bool {
-        self.roster.voters.iter().any(|voter| self.is_live(voter) && !self.is_heard_since(voter, height))
-    }
-
-    /// Returns whether the roster still holds a silent or sleeping voter that it can remove.
-    pub fn has_planned_suspension(&self) -> bool {
-        let is_suspension = |reason| matches!(reason, RemovalReason::Silent | RemovalReason::Suspended);
-        self.plan_roster_change().removed.into_values().any(is_suspension)
     }
 
     /// Returns whether `voter` is live, and has created an event since the block at `height`.
     fn is_heard_since(&self, voter: &Voter, height: Height) -> bool {
         let missed_block_count = self.state.planner.get_silence(voter.id).block_count;
         self.is_live(voter) && self.state.height.saturating_sub(missed_block_count.into()) >= height + STALE_BLOCK_COUNT
-    }
-
-    /// Returns whether the voters heard since the block at `height` are a quorum of the roster that `min_voters` retains
-    /// if `account` leaves. Before version 4 the ledger does not check that, so a node does before it signs its `Leave`.
-    pub fn has_quorum_without(&self, account: AccountId, height: Height) -> bool {
-        let (mut open_count, mut heard_count) = (0, 0);
-        for voter in self.roster.voters.iter().filter(|voter| voter.account != account) {
-            if !matches!(self.find_removal_reason(voter), Some(RemovalReason::Left | RemovalReason::Expelled)) {
-                open_count += 1;
-                heard_count += usize::from(self.is_heard_since(voter, height));
-            }
-        }
-        is_quorum(heard_count, open_count.min(self.genesis.min_voters.into()))
     }
 
     fn is_newcomer(&self, voter: &Voter) -> bool {

@@ -3,7 +3,7 @@
 
 Usage: write_fixture.py HUDDLE_BINARY OUTPUT.tar.xz [FIXTURE.tar.xz]
 
-With FIXTURE, it instead records what the binary's read commands print for each device of that fixture, in `golden.json`.
+With FIXTURE, it instead writes `golden.json`: the output of each read command on each device of that fixture.
 """
 
 import csv

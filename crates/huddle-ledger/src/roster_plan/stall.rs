@@ -49,13 +49,6 @@ impl Ledger {
             && self.state.planner.waiting.contains(&TILL)
     }
 
-    /// Returns whether a `Leave` by `key` would dissolve a stall before version 4, although it has other staff.
-    pub fn would_abandon_staff(&self, key: &PublicKey) -> bool {
-        !self.genesis.is_v4()
-            && self.roster.find_voter_by_key(key).is_some()
-            && self.iter_staff().any(|account| self.is_nonvoting_staff(&account.key))
-    }
-
     fn iter_staff(&self) -> impl Iterator<Item = &Account> {
         self.state.hosts.keys().filter_map(|&id| self.get_account(id)).filter(|account| account.is_open())
     }

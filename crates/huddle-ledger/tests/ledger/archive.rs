@@ -100,10 +100,10 @@ fn create_group_with_large_account(version: GroupVersion, ticket_count: u64, ran
 
 #[test]
 fn every_archived_account_can_be_revived_whatever_its_size() {
-    for version in [GroupVersion::V3, GroupVersion::V4] {
+    for version in [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5] {
         for (ticket_count, range_count) in [(1, 1), (1, 25), (1, 64), (32, 1), (32, 64)] {
             let mut group = create_group_with_large_account(version, ticket_count, range_count);
-            let is_exempt = version == GroupVersion::V4 && (ticket_count, range_count) == (32, 64);
+            let is_exempt = version >= GroupVersion::V4 && (ticket_count, range_count) == (32, 64);
             assert_eq!(group.ledger.is_archived(ALICE), !is_exempt);
             if !is_exempt {
                 let items = Ledger::build_revival_items(*find_archived(&group, ALICE));
@@ -116,7 +116,7 @@ fn every_archived_account_can_be_revived_whatever_its_size() {
 
 #[test]
 fn revival_parts_have_no_effect_if_one_is_altered_or_precedes_a_checkpoint() {
-    let mut group = create_group_with_large_account(GroupVersion::V4, 1, 30);
+    let mut group = create_group_with_large_account(GroupVersion::V5, 1, 30);
     let mut inflated = *find_archived(&group, ALICE);
     let items = Ledger::build_revival_items(inflated.clone());
     inflated.account.balance += 1;
@@ -130,8 +130,8 @@ fn revival_parts_have_no_effect_if_one_is_altered_or_precedes_a_checkpoint() {
 }
 
 #[test]
-fn receipt_of_an_archived_party_verifies_in_each_version_and_shows_no_balance_in_version_4() {
-    for version in [GroupVersion::V3, GroupVersion::V4] {
+fn receipt_of_an_archived_party_verifies_in_each_version_and_shows_no_balance_from_version_4_on() {
+    for version in [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5] {
         let mut group = create_group_with_large_account(version, 1, 1);
         group.certify_checkpoint();
         assert!(group.ledger.is_archived(ALICE));

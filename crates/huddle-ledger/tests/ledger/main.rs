@@ -12,6 +12,7 @@ mod price_codes;
 mod proof_files;
 mod properties;
 mod refunds;
+mod released_rules;
 mod renewal;
 mod requests;
 mod roles;

@@ -39,7 +39,7 @@ fn eighty_voters_form_in_four_epochs_and_grow_from_three_in_ten() {
     assert!(group.ledger.height() <= 13);
 
     // From version 4 on, an addition first waits two blocks for the voters to be heard.
-    for (version, max_block_count) in [(GroupVersion::V3, 21), (GroupVersion::V4, 23)] {
+    for (version, max_block_count) in [(GroupVersion::V3, 21), (GroupVersion::V4, 23), (GroupVersion::V5, 23)] {
         let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 3);
         add_waiting_accounts(&mut group, 77);
         assert!(group.run_until_idle() <= max_block_count);
@@ -270,7 +270,9 @@ fn dissolve_ends_the_order_at_its_entry_even_during_a_roster_change() {
 
 #[test]
 fn quorum_of_distinct_voters_dissolves_without_a_host() {
-    for (version, outsider_result) in [(GroupVersion::V3, Err(Rejection::NotHost)), (GroupVersion::V4, Ok(()))] {
+    for (version, outsider_result) in
+        [(GroupVersion::V3, Err(Rejection::NotHost)), (GroupVersion::V4, Ok(())), (GroupVersion::V5, Ok(()))]
+    {
         let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 4);
         let outsider = group.join_by_invite();
         assert_eq!(group.submit_operation(outsider, Operation::Dissolve), outsider_result);
@@ -285,8 +287,9 @@ fn quorum_of_distinct_voters_dissolves_without_a_host() {
 
 #[test]
 fn vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on() {
-    for (version, is_cast_before) in
-        [GroupVersion::V3, GroupVersion::V4].into_iter().flat_map(|version| [(version, true), (version, false)])
+    for (version, is_cast_before) in [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5]
+        .into_iter()
+        .flat_map(|version| [(version, true), (version, false)])
     {
         let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 5);
         if is_cast_before {
@@ -295,7 +298,7 @@ fn vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on() {
         group.submit_operation(ALICE, Operation::Suspend).unwrap();
         group.run_until_idle();
         if !is_cast_before {
-            assert_eq!(group.submit_operation(ALICE, Operation::Dissolve).is_ok(), version == GroupVersion::V4);
+            assert_eq!(group.submit_operation(ALICE, Operation::Dissolve).is_ok(), version >= GroupVersion::V4);
         }
         for voter in [BOB, CAROL] {
             group.submit_operation(voter, Operation::Dissolve).unwrap();
@@ -305,7 +308,7 @@ fn vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on() {
         group.run_until_idle();
         assert!(!group.ledger.is_dissolved());
         group.submit_operation(AccountId(4), Operation::Dissolve).unwrap();
-        assert_eq!(group.ledger.is_dissolved(), version == GroupVersion::V4);
+        assert_eq!(group.ledger.is_dissolved(), version >= GroupVersion::V4);
         group.run_until_idle();
         assert_every_snapshot_resumes(&group);
     }

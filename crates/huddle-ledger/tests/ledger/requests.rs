@@ -70,17 +70,18 @@ fn absent_debtor_never_blocks_a_split() {
 }
 
 #[test]
-#[should_panic(expected = "bug 280")]
-fn request_in_a_version_2_group_stays_open_after_its_payee_is_archived() {
-    let mut group = TestGroup::new(Genesis { version: GroupVersion::V2, ..create_genesis(0) });
-    for _ in [ALICE, BOB, CAROL] {
-        group.join_by_invite();
+fn request_stays_open_after_its_payee_is_archived_except_in_version_2() {
+    for version in [GroupVersion::V2, GroupVersion::V4, GroupVersion::V5] {
+        let mut group = TestGroup::new(Genesis { version, ..create_genesis(0) });
+        for _ in [ALICE, BOB, CAROL] {
+            group.join_by_invite();
+        }
+        let position = request_split(&mut group).unwrap();
+        assert!(group.ledger.get_open_request(position).is_some());
+        serve_customers(&mut group, 170);
+        assert!(group.ledger.is_archived(ALICE));
+        assert_eq!(group.ledger.get_open_request(position).is_some(), version != GroupVersion::V2, "{version:?}");
     }
-    let position = request_split(&mut group).unwrap();
-    assert!(group.ledger.get_open_request(position).is_some());
-    serve_customers(&mut group, 170);
-    assert!(group.ledger.is_archived(ALICE));
-    assert!(group.ledger.get_open_request(position).is_some(), "bug 280: archiving the payee deleted its request");
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn submit_join(group: &mut TestGroup, account: AccountId, invite_index: Option<u
 
 #[test]
 fn former_staff_with_a_ticket_is_a_customer_whose_earlier_invites_stay_valid() {
-    let mut group = open_stall(GroupVersion::V4, 5);
+    let mut group = open_stall(GroupVersion::V5, 5);
     group.submit_operation(ALICE, Operation::Leave).unwrap();
     submit_join(&mut group, ALICE, None).unwrap();
     group.run_until_idle();
@@ -55,7 +55,7 @@ fn former_staff_with_a_ticket_is_a_customer_whose_earlier_invites_stay_valid() {
 
 #[test]
 fn a_customer_becomes_staff_only_by_an_invite_that_nobody_else_has_used() {
-    let mut group = open_stall(GroupVersion::V4, 2);
+    let mut group = open_stall(GroupVersion::V5, 2);
     assert_eq!(group.join_by_ticket(&issue_ticket(BOB)), Ok(BOB));
     assert_eq!(submit_join(&mut group, BOB, Some(ALICE.0.into())), Err(Rejection::InviteUsed));
     let overheard = Join { name: Default::default(), admission: group.create_admission(FOUNDER, 100) };
@@ -67,26 +67,17 @@ fn a_customer_becomes_staff_only_by_an_invite_that_nobody_else_has_used() {
 }
 
 #[test]
-fn no_voter_of_an_older_stall_carries_the_ticket_join_of_former_staff() {
+fn ticket_join_of_former_staff_replays_as_it_did_in_version_3() {
     let mut group = open_stall(GroupVersion::V3, 2);
     group.submit_operation(ALICE, Operation::Leave).unwrap();
-    let [by_ticket, by_invite] =
-        [None, Some(100)].map(|index| group.sign_entries(ALICE, vec![create_join(&group, ALICE, index)]));
-    assert!(!group.ledger.can_carry(&by_ticket) && group.ledger.can_carry(&by_invite));
-    // A journal that holds such an entry replays as it did.
-    group.carry_item(by_ticket);
+    group.carry_item(group.sign_entries(ALICE, vec![create_join(&group, ALICE, None)]));
     assert!(group.get_account(ALICE).is_open() && group.ledger.is_host(ALICE));
 }
 
 #[test]
-fn a_successor_is_appointed_after_any_number_of_hosts_have_left() {
-    assert!(has_successor_after_140_hosts(GroupVersion::V4));
-}
-
-#[test]
-#[should_panic(expected = "bug 425")]
-fn a_version_3_group_appoints_a_successor_after_any_number_of_hosts_have_left() {
-    assert!(has_successor_after_140_hosts(GroupVersion::V3), "bug 425: the remaining voter is not a host");
+fn a_successor_is_appointed_after_any_number_of_hosts_have_left_from_version_4_on() {
+    let versions = [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5];
+    assert_eq!(versions.map(has_successor_after_140_hosts), [false, true, true]);
 }
 
 fn has_successor_after_140_hosts(version: GroupVersion) -> bool {
@@ -106,7 +97,7 @@ proptest! {
 
     #[test]
     fn the_role_is_that_of_the_latest_applied_join(steps in prop::collection::vec((any::<bool>(), prop::option::of(1..4_u64)), 1..12)) {
-        let (mut group, mut is_staff) = (open_stall(GroupVersion::V4, 2), true);
+        let (mut group, mut is_staff) = (open_stall(GroupVersion::V5, 2), true);
         for (should_leave, invite_index) in steps {
             if should_leave {
                 group.submit_operation(ALICE, Operation::Leave).unwrap();

@@ -18,7 +18,7 @@ fn issue_identity(issuer: &SecretKey) -> VendorIdentity {
 }
 
 fn create_vendor_genesis() -> Genesis {
-    create_versioned_vendor_genesis(GroupVersion::V4)
+    create_versioned_vendor_genesis(GroupVersion::V5)
 }
 
 fn create_versioned_vendor_genesis(version: GroupVersion) -> Genesis {
@@ -125,10 +125,8 @@ fn count_voters_after_a_leave(version: GroupVersion) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "bug 406")]
-fn version_3_stall_returns_to_one_voter_as_in_version_4() {
-    assert_eq!(count_voters_after_a_leave(GroupVersion::V4), 1);
-    assert_eq!(count_voters_after_a_leave(GroupVersion::V3), 1, "bug 406");
+fn stall_returns_to_one_voter_after_a_leave_from_version_4_on() {
+    assert_eq!([GroupVersion::V3, GroupVersion::V4, GroupVersion::V5].map(count_voters_after_a_leave), [3, 1, 1]);
 }
 
 #[test]
@@ -157,14 +155,10 @@ fn sole_vote_returns_to_the_till_only_if_the_till_asks_and_the_voter_yields() {
 }
 
 #[test]
-fn ledger_predicts_whether_a_leave_dissolves_the_stall_of_other_staff() {
-    for version in [GroupVersion::V3, GroupVersion::V4] {
+fn leave_of_the_till_dissolves_the_stall_of_other_staff_only_in_version_3() {
+    for version in [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5] {
         let mut group = TestGroup::new(create_versioned_vendor_genesis(version));
-        let till = derive_key(FOUNDER).get_public_key();
-        assert!(!group.ledger.would_abandon_staff(&till));
-        let staff = group.join_by_invite();
-        assert!(!group.ledger.would_abandon_staff(&derive_key(staff).get_public_key()));
-        assert_eq!(group.ledger.would_abandon_staff(&till), version == GroupVersion::V3);
+        group.join_by_invite();
         group.submit_operation(FOUNDER, Operation::Leave).unwrap();
         group.run_block();
         assert_eq!(group.ledger.is_dissolved(), version == GroupVersion::V3);

@@ -236,10 +236,9 @@ fn refund_purchase_from_two_tickets(version: GroupVersion) -> [u64; 2] {
     tickets.map(|bearer| returns.get(&bearer.ticket.key).map_or(0, |returned| returned.refunded))
 }
 
-/// A payer's node therefore lists a ticket that has paid before first.
 #[test]
 fn version_3_refund_fills_the_last_ticket_as_in_its_release() {
-    assert_eq!(refund_purchase_from_two_tickets(GroupVersion::V4), [1000, 100]);
+    assert_eq!([GroupVersion::V4, GroupVersion::V5].map(refund_purchase_from_two_tickets), [[1000, 100]; 2]);
     assert_eq!(refund_purchase_from_two_tickets(GroupVersion::V3), [0, 1100]);
 }
 
