@@ -35,6 +35,8 @@ def check_results(model: Model) -> Iterator[str]:
             keys = (model.keys[call.node], transfer["payee"])
             expected = (keys, transfer["amount"], transfer["reference"], answer["state"], answer["reason"])
             entries = model.log[position : position + 1]
+            if [entry["kind"] for entry in entries] == ["void"]:
+                expected = ((keys[0], ""), None, "", answer["state"], answer["reason"])
             if [(get_keys(e), e["amount"], e["reference"], e["result"], e["reason"]) for e in entries] != [expected]:
                 yield f"{submission.id} was reported as {answer}, but the log has {entries}"
             if id_by_position.setdefault(position, submission.id) != submission.id:
@@ -50,7 +52,7 @@ def is_result_lost(submission: Submission, call: Record, disk_losses: list[Recor
 
 
 def check_durability(model: Model) -> Iterator[str]:
-    """P1, P6: on an intact disk an acknowledged submission gets a result, and keeps it."""
+    """P1, P6: on an intact disk an acknowledged submission gets a result or is withdrawn, and keeps a result."""
     disk_losses = model.get_records("disk_loss")
     for submission in (submission for submission in model.submissions if not submission.loss_count):
         previous = None
@@ -58,7 +60,8 @@ def check_durability(model: Model) -> Iterator[str]:
             outcome = (call.response.get("state"), call.response.get("position"))
             if outcome[0] == "pending" and call.operation == "submit" and is_result_lost(submission, call, disk_losses):
                 continue
-            if previous and call.operation == "outcome" and outcome[0] in (None, "pending"):
+            is_open = outcome[0] in (None, "pending") and not call.response.get("is_withdrawn")
+            if previous and call.operation == "outcome" and is_open:
                 yield f"{submission.id} was acknowledged, and ended as {call.response}"
             elif previous and previous[0] != "pending" and outcome[0] and outcome != previous:
                 yield f"{submission.id} changed from {previous} to {outcome} at {call.end:.2f} s"
@@ -66,7 +69,7 @@ def check_durability(model: Model) -> Iterator[str]:
 
 
 def check_idempotency(model: Model) -> Iterator[str]:
-    """Each transfer was requested, and an id pays at most once, or never if it was refused or failed."""
+    """Each transfer was requested, and an id pays at most once, or never if it was refused, withdrawn or failed."""
     permitted: Counter[tuple[str, str, int, str]] = Counter()
     for submission in model.submissions:
         submits = [call for call in submission.calls if call.operation == "submit"]
@@ -75,7 +78,8 @@ def check_idempotency(model: Model) -> Iterator[str]:
             for call in submits
             if call.error_code not in REFUSAL_CODES and (transfer := get_payment(call.request["body"]))
         )
-        if submission.loss_count or not submission.get_calls("failed"):
+        is_withdrawn = any(call.response.get("is_withdrawn") for call in submission.calls)
+        if submission.loss_count or not (is_withdrawn or submission.get_calls("failed")):
             permitted.update({fields: 1 for fields in requested})
         accepted = [get_payment(call.request["body"]) for call in submits if not call.error_code]
         if not submission.loss_count and any(transfer != submission.transfer for transfer in accepted):

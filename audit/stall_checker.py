@@ -34,7 +34,8 @@ def check_refunds(model: Model) -> Iterator[str]:
     for answer in (record.response for record in model.get_answers("refund")):
         if answer["state"] in FINAL_STATES:
             entry = model.log[answer["position"]]
-            if (entry["reference"], entry["result"]) != (answer["id"], answer["state"]):
+            reference = "" if entry["kind"] == "void" else answer["id"]
+            if (entry["reference"], entry["result"]) != (reference, answer["state"]):
                 yield f"a refund was reported as {answer}, but the log has {entry}"
 
 

@@ -42,7 +42,7 @@ impl GroupClient {
             }
             let (code, message) = match (&status.fault, status.phase) {
                 (Some(fault), _) => (fault.code.as_str(), fault.message.clone()),
-                (None, Phase::Left | Phase::Expelled) => describe_error(&EngineError::NotMember),
+                (None, Phase::Left | Phase::JoinWithdrawn | Phase::Expelled) => describe_error(&EngineError::NotMember),
                 (None, Phase::Dissolved) => describe_error(&EngineError::Dissolved),
                 (None, Phase::Archived) => describe_error(&EngineError::GroupArchived),
                 _ => continue,

@@ -174,8 +174,10 @@ private suspend fun testTicketChoiceAndBlocking(network: Network, program: Strin
     val latecomer = network.openUdpNode("latecomer")
     latecomer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
     val group = latecomer.payStall(code, "", "order-2", 700u, "", timeoutS = 5u)
-    assertEquals(SubmissionState.FAILED, group.waitForSubmission("order-2").state)
-    assertEquals(listOf("order-2"), group.listFailedSubmissions().map { it.id })
+    val unsent = group.waitForSubmission("order-2")
+    assertEquals(Triple(SubmissionState.PENDING, true, "lapsed"), Triple(unsent.state, unsent.isWithdrawn, unsent.reason))
+    assertEquals(listOf("order-2"), group.listWithdrawnSubmissions().map { it.id })
+    assertEquals(emptyList(), group.listPendingSubmissions() + group.listFailedSubmissions())
 }
 
 private suspend fun testTimeoutsAndDeletion(network: Network) {

@@ -132,6 +132,7 @@ impl Group {
         match (entry.kind, entry.result) {
             (EntryKind::Deposit, EntryResult::Applied) => member.funding = Funding::Final,
             (EntryKind::AppointHost, EntryResult::Applied) => member.is_host = true,
+            (EntryKind::Void, _) => return self.handle_void(time, node, view),
             _ => {}
         }
         if let Some(transfer) = entry.to_transfer().filter(|_| member.is_honest()) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use huddle_engine::{Phase, Request, SubmissionId};
+use huddle_engine::{EntryView, Phase, Request, SubmissionId};
 use huddle_types::{Instant, TopUp};
 
 use super::group::Group;
@@ -46,7 +46,7 @@ impl Group {
         Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() }
     }
 
-    /// Repeats the acknowledged transfers of `payer` that are not final and may have failed, to learn whether they have.
+    /// Repeats the acknowledged transfers of `payer` that are not final and may have failed or lapsed, to learn whether they have.
     pub(super) fn query_unresolved_transfers(&mut self, time: Instant, payer: NodeId, phase: Phase) {
         for (payment, id) in self.matcher.list_unmatched(payer) {
             let can_have_failed = phase == Phase::Dissolved || self.analysis.can_have_lapsed(id, time.0);
@@ -76,6 +76,15 @@ impl Group {
             member.unacknowledged.remove(&transfer_id);
         } else if id.as_str() == TOP_UP_ID && member.funding == Funding::Submitted {
             member.funding = Funding::Acknowledged;
+        }
+    }
+
+    /// Counts the transfer that the `Void` `entry` of `payer` ended as refused for its reason.
+    pub(super) fn handle_void(&mut self, time: Instant, payer: NodeId, entry: &EntryView) {
+        let is_voided = |&(_, id): &(Payment, TransferId)| entry.submission_id == Some(create_submission_id(id));
+        if let Some((payment, id)) = self.matcher.list_unmatched(payer).into_iter().find(is_voided) {
+            let submission = (create_submission_id(id), self.build_request(payment));
+            self.handle_refusal(time, payer, submission, entry.reason.clone().unwrap_or_default());
         }
     }
 

@@ -40,7 +40,7 @@ pub fn format_table(header: &[&str], rows: impl IntoIterator<Item: Into<Row>>) -
 pub fn describe_wait_reason(status: &Status) -> Option<String> {
     Some(match (status.phase, status.needed_voter_count) {
         (Phase::Halted, _) => format!("The node has halted this group: {}", status.fault.as_ref()?.message),
-        (Phase::Left | Phase::Expelled | Phase::Dissolved, _) => return None,
+        (Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved, _) => return None,
         (Phase::Archived, _) => format!("Archived: {}.", huddle_engine::Error::GroupArchived),
         (Phase::Asleep, _) => "This node is asleep until `huddle wake`.".into(),
         (phase, needed_count) if status.is_offline && (phase != Phase::Voting || needed_count > 0) => {

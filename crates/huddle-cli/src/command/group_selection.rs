@@ -22,7 +22,7 @@ fn has_same_vendor(status: &Status, other: &Status) -> bool {
 }
 
 fn has_ended(status: &Status) -> bool {
-    matches!(status.phase, Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Archived)
+    matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved | Phase::Archived)
 }
 
 fn is_till(status: &Status) -> bool {

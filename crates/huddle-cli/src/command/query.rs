@@ -54,6 +54,9 @@ pub async fn show_status(context: &Context) -> Result<()> {
     ];
     let mut lines = vec![format_table(&[], rows.map(|(label, value)| [label.to_owned(), value]))];
     lines.extend(describe_wait_reason(&status));
+    lines.extend(status.withdrawn_request.as_ref().map(format_code).map(|command| {
+        format!("The restored backup had a pending {command}, which is withdrawn. Run `huddle {command}` if it still applies.")
+    }));
     context.output.print_value(&status, lines.join("\n"))
 }
 

@@ -7,7 +7,7 @@ use huddle_engine::{
     Error, MemberView, PaymentRequestView, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
     WaitReason, format_order_number,
 };
-use huddle_types::{PublicKey, Rejection};
+use huddle_types::{GroupId, PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
@@ -92,7 +92,7 @@ impl WaitOptions {
         let is_archive = group.status.phase == Phase::Archived;
         let wait = Self { no_wait: self.no_wait || is_archive, ..self };
         let outcome = wait.run_with_timeout(group.client.wait_for_outcome(&id)).await;
-        let submission = match outcome.with_context(|| describe_unknown_outcome(&id))? {
+        let submission = match outcome.with_context(|| describe_unknown_outcome(&id, Some(group.status.group_id)))? {
             Some(outcome) => outcome,
             None if self.no_wait => submission,
             None => try_refresh(group.client.get_submission(&id, Default::default())).await.unwrap_or(submission),
@@ -188,13 +188,15 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
     Ok(())
 }
 
-pub fn describe_unknown_outcome(id: &SubmissionId) -> String {
-    format!("submission {id} may still complete, so retry only with `--id {id}`")
+/// An id is unique only within its group, so the advice names `group_id` unless the command's arguments determine it.
+pub fn describe_unknown_outcome(id: &SubmissionId, group_id: Option<GroupId>) -> String {
+    let group_option = group_id.map(|group_id| format!(" --group {group_id:.8}")).unwrap_or_default();
+    format!("submission {id} may still complete, so retry only with `--id {id}{group_option}`")
 }
 
 #[derive(clap::Args)]
 pub struct SubmitOptions {
-    /// Idempotency key: repeating the command with the same id has no further effect [default: random]
+    /// Idempotency key: repeating the command with the same id, in the same group, has no further effect [default: random]
     #[arg(long)]
     id: Option<SubmissionId>,
     #[command(flatten)]
@@ -215,7 +217,9 @@ impl SubmitOptions {
             prefix = read_latest_status(group).await.new_id_prefix;
         }
         let options = Self { id: Some(self.select_id(&prefix.unwrap_or_default())?), wait: self.wait };
-        let submission = options.send_with_id(async |id| group.client.submit(&id, request).await).await?;
+        let submission = options
+            .send_with_id(Some(group.status.group_id), async |id| group.client.submit(&id, request).await)
+            .await?;
         self.report_outcome(group, submission, description).await
     }
 
@@ -235,7 +239,11 @@ impl SubmitOptions {
     }
 
     /// Calls `send` with the submission's id. An error that leaves the outcome unknown says how to retry.
-    pub async fn send_with_id<T>(&self, send: impl AsyncFnOnce(SubmissionId) -> huddle_api::Result<T>) -> Result<T> {
+    pub async fn send_with_id<T>(
+        &self,
+        group_id: Option<GroupId>,
+        send: impl AsyncFnOnce(SubmissionId) -> huddle_api::Result<T>,
+    ) -> Result<T> {
         let id = self.select_id("")?;
         match send(id.clone()).await {
             Err(error @ huddle_api::Error::Refused(_))
@@ -243,7 +251,7 @@ impl SubmitOptions {
             {
                 Err(error.into())
             }
-            result => result.with_context(|| describe_unknown_outcome(&id)),
+            result => result.with_context(|| describe_unknown_outcome(&id, group_id)),
         }
     }
 }
@@ -398,7 +406,7 @@ mod tests {
         let options = SubmitOptions { id: None, wait: WaitOptions { timeout_s: 1, no_wait: false } };
         for (code, is_unknown) in [("not_synced", true), ("group_unavailable", true), ("storage_failed", false)] {
             let mut option = String::new();
-            let result = options.send_with_id::<()>(async |id| {
+            let result = options.send_with_id::<()>(None, async |id| {
                 option = format!("--id {id}");
                 Err(huddle_api::ErrorDetail { code: code.into(), message: String::new(), retryable: true }.into())
             });

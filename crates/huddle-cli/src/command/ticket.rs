@@ -190,7 +190,7 @@ impl BuyCommand {
             timeout_s: self.lapse_after_s,
         };
         let preview = client.preview_code(&ScannedCode { code: self.code.to_string() }).await?;
-        let accepted = self.submit.send_with_id(async |id| client.pay_stall(&build_payment(id)).await).await?;
+        let accepted = self.submit.send_with_id(None, async |id| client.pay_stall(&build_payment(id)).await).await?;
         let kind = if preview.is_verified { "verified" } else { "unverified" };
         let description = format!("{} to the {kind} stall \"{}\"", genesis.currency.format_money(amount), genesis.name);
         report_submission(context, &client, &self.submit, accepted, &description).await
@@ -210,8 +210,10 @@ pub struct TopUpCommand {
 impl TopUpCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, top_up) = (context.connect_node()?, self.top_up);
-        let accepted =
-            self.submit.send_with_id(async |id| client.redeem_top_up(&TopUpRedemption { id, top_up }).await).await?;
+        let accepted = self
+            .submit
+            .send_with_id(None, async |id| client.redeem_top_up(&TopUpRedemption { id, top_up }).await)
+            .await?;
         report_submission(context, &client, &self.submit, accepted, "top-up").await
     }
 }
@@ -224,7 +226,7 @@ async fn report_submission(
     description: &str,
 ) -> Result<()> {
     let status = client.select_group(accepted.group_id).get_status().await;
-    let status = anyhow::Context::with_context(status, || describe_unknown_outcome(&accepted.submission.id))?;
+    let status = anyhow::Context::with_context(status, || describe_unknown_outcome(&accepted.submission.id, None))?;
     let group = GroupContext::new(context, client, status)?;
     options.report_outcome(&group, accepted.submission, description).await
 }

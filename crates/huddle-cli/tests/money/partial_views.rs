@@ -172,15 +172,16 @@ async fn name_is_ambiguous_directly_after_a_restart_if_a_namesake_has_joined() {
     assert_eq!(cy.expect_rejection("pay Ben 20").await, "ambiguous_account");
 }
 
+/// Bug 717.
 #[tokio::test]
-async fn first_purchase_out_of_range_lapses_only_on_a_device_that_generated_its_key() {
+async fn purchase_out_of_range_reads_as_unpaid_only_if_the_command_generated_its_id() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let mut till = network.start_phone("Till").await;
     till.run_json(&["stall", "open", &operator.run_text("issuer vendor Tacos --key issuer.key").await]).await;
     let issue_ticket = async || operator.run_text("issuer ticket 50 --key issuer.key").await;
     let mut old_device = start_customer(&network, "Ada", &issue_ticket().await).await;
     let code = till.run_text(&["invite", "--stall"]).await;
-    let mut arguments = vec!["buy", code.trim(), "9", "--id", "order", "--lapse-after", "20"];
+    let arguments = ["buy", code.trim(), "9", "--id", "order", "--lapse-after", "20"];
     let position = old_device.run_json(&arguments).await["position"].clone();
     for phone in [&mut till, &mut old_device] {
         phone.process.kill().await.unwrap();
@@ -189,18 +190,24 @@ async fn first_purchase_out_of_range_lapses_only_on_a_device_that_generated_its_
     std::fs::create_dir(&new_directory).unwrap();
     let key_name = huddle_node::KEY_FILE_NAME;
     std::fs::copy(old_device.data_directory.join(key_name), new_directory.join(key_name)).unwrap();
-    // The record of the import must outlast a restart.
-    network.start_phone("Moved").await.process.kill().await.unwrap();
     let new_device = start_customer(&network, "Moved", &issue_ticket().await).await;
-    let other_customer = start_customer(&network, "Ben", &issue_ticket().await).await;
+    let (unnamed, repeated) = tokio::join!(
+        async {
+            start_customer(&network, "Ben", &issue_ticket().await)
+                .await
+                .run_command(&["buy", code.trim(), "9", "--lapse-after", "5"])
+                .await
+        },
+        new_device.run_command(&arguments)
+    );
+    assert!(unnamed.expect_text(3).contains("nothing was paid"));
+    let text = repeated.expect_text(4);
+    assert!(text.starts_with("Withdrawn, not final") && !text.contains("paid"), "{text}");
+    assert_eq!(new_device.run_line("pending --withdrawn").await[0]["id"], "order");
+    assert_eq!(new_device.run_line("status").await["pending_count"], 0);
 
-    arguments.push("--no-wait");
-    for phone in [&new_device, &other_customer] {
-        phone.run_json(&arguments).await;
-    }
-    assert_eq!(other_customer.run_command(&["wait", "order", "--timeout", "100"]).await.exit_code, 3);
-    new_device.run_command(&["wait", "order", "--timeout", "1"]).await.expect_text(4);
     let _till = network.start_phone("Till").await;
-    assert_eq!(new_device.run_line("wait order --timeout 100").await["position"], position);
+    wait_until(async || new_device.run_command(&["wait", "order"]).await.exit_code == 0).await;
+    assert_eq!(new_device.run_line("wait order").await["position"], position);
     assert_eq!(get_remaining_value(&new_device).await, 5000);
 }

@@ -116,7 +116,7 @@ async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_supersede
     customer.run_line(format!("leave --no-wait --group {old_group}")).await;
     customer.run_line(format!("buy {new_code} 10 --id order")).await;
     let result = customer.run_command(&["wait", "order", "--group", old_group, "--json"]).await;
-    assert_eq!(result.expect_json(3)["reason"], "superseded");
+    assert_eq!(result.expect_json(4)["reason"], "superseded");
 }
 
 #[tokio::test]

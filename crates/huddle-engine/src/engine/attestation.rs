@@ -2,7 +2,8 @@
 //!
 //! Such a store may sync from a neighbor that lags. So it treats its account as closed, or its join as refused, only once
 //! a quorum has vouched for its ledger. Without an open account no salted entry can do that, and the voters attest their
-//! log lengths instead. It continues a join or leave from a backup only if the account's history does not supersede it.
+//! log lengths instead. It continues a join or leave from a backup only if the account's history does not supersede it,
+//! and otherwise reports it as withdrawn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
+use crate::MembershipRequest;
 use crate::message::{Beacon, Message};
 
 /// Has a row only in a store that was restored or has replaced a lost one.
@@ -25,8 +27,6 @@ const REQUEST_ORIGIN: Table<(), RequestOrigin> = Table::new("engine.request_orig
 const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
 /// Limits the signatures that queries cost a voter.
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
-/// The `end_nonce` of a backup that cannot date the account's entries until one of them is its own `Join`.
-pub(super) const UNKNOWN_END_NONCE: Nonce = Nonce::MAX;
 /// Shows in the account's history that a client has cancelled an unsigned leave. Every other salt is random.
 const LEAVE_CANCELLATION: Operation = Operation::Barrier { salt: [0; 8] };
 
@@ -34,7 +34,7 @@ const LEAVE_CANCELLATION: Operation = Operation::Barrier { salt: [0; 8] };
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum RequestOrigin {
     /// They were in the backup, which had assigned the nonces below `end_nonce`.
-    Backup { end_nonce: Nonce },
+    Backup { end_nonce: Nonce, last_request: Option<MembershipRequest> },
     /// The client requested the leave after the restore, so it follows every entry of the lost stores.
     LeaveAfterRestore,
 }
@@ -162,6 +162,27 @@ impl Engine {
         previous
     }
 
+    /// Records that this store does not match its counter. It is a backup that had assigned the nonces below `end_nonce`,
+    /// or else empty.
+    pub(super) fn record_restore(&mut self, end_nonce: Option<Nonce>) {
+        let last_request = match (self.local.is_leaving, &self.local.join) {
+            (true, _) => (!self.is_account_closed()).then_some(MembershipRequest::Leave),
+            (false, Some(_)) => Some(MembershipRequest::Join),
+            (false, None) => self.find_withdrawn_request(),
+        };
+        self.replace_request_origin(end_nonce.map(|end_nonce| RequestOrigin::Backup { end_nonce, last_request }));
+    }
+
+    /// Returns [`crate::Status::withdrawn_request`].
+    pub(super) fn find_withdrawn_request(&self) -> Option<MembershipRequest> {
+        let RequestOrigin::Backup { last_request, .. } = self.get_request_origin()? else { return None };
+        let is_open = self.find_own_account_state()?.is_open();
+        last_request.filter(|request| match request {
+            MembershipRequest::Join => self.local.join.is_none() && !is_open,
+            MembershipRequest::Leave => !self.local.is_leaving && is_open,
+        })
+    }
+
     /// Returns whether a join or leave from a backup is pending.
     pub(super) fn has_restored_request(&self) -> bool {
         (self.local.is_leaving || self.local.join.is_some())
@@ -183,22 +204,15 @@ impl Engine {
         }
     }
 
-    /// Drops the join or leave from a backup if this account's `entry`, which completes no client request, shows that a
-    /// later store has finished or cancelled it.
+    /// Drops the join or leave from a backup if this account's `entry`, which completes no client request, may show that a
+    /// later store has finished or cancelled it. A backup without a ledger cannot date entries, so each counts as later.
     pub(super) fn drop_superseded_request(&mut self, entry: &EntryRecord) -> StoreResult<()> {
         if !self.has_restored_request() || entry.rejection.is_some() {
             return Ok(());
         }
-        let Some(RequestOrigin::Backup { end_nonce }) = self.store.get_row(&REQUEST_ORIGIN, &())? else {
+        let Some(RequestOrigin::Backup { end_nonce, .. }) = self.store.get_row(&REQUEST_ORIGIN, &())? else {
             return Ok(());
         };
-        if end_nonce == UNKNOWN_END_NONCE {
-            let pending = self.local.join.as_ref().map(|join| &join.admission);
-            if !matches!(&entry.operation, Operation::Join(join) if Some(&join.admission) == pending) {
-                return Ok(());
-            }
-            self.replace_request_origin(Some(RequestOrigin::Backup { end_nonce: entry.nonce }));
-        }
         let is_later_entry = entry.nonce >= end_nonce;
         match entry.operation {
             Operation::Join(_) if self.local.join.is_some() => self.local.join = None,

@@ -57,6 +57,8 @@ impl Engine {
     /// Returns whether submission `id` is applied or may turn out to be, in which case no other group may get its id.
     pub fn may_have_applied(&self, id: &SubmissionId) -> Result<bool> {
         match self.get_submission(id) {
+            // A customer decides to pay again by leaving a stall that does not answer.
+            Ok(view) if view.is_withdrawn && self.has_ended() => Ok(self.awaits_own_history()),
             Ok(view) if view.is_withdrawn => Ok(!self.has_complete_history()),
             Ok(view) => Ok(matches!(view.state, SubmissionState::Pending | SubmissionState::Applied)),
             Err(Error::UnknownSubmission(_)) => Ok(false),

@@ -44,7 +44,7 @@ impl Engine {
             key: self.key,
             settings: self.ledger.genesis().into(),
             stall: crate::StallView::from_genesis(self.ledger.genesis()),
-            phase: self.lifecycle.phase,
+            phase: self.get_phase(),
             is_customer: self.is_customer(),
             fault: self.fault.clone(),
             is_current: self.is_current() && !self.is_refresh_unattested(),
@@ -65,6 +65,7 @@ impl Engine {
                 .build_store_notice()
                 .filter(|_| !matches!(self.lifecycle.phase, Phase::Left | Phase::Archived)),
             is_offline: false,
+            withdrawn_request: self.find_withdrawn_request(),
             pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
         }
     }

@@ -11,7 +11,6 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Engine;
-use super::attestation::{RequestOrigin, UNKNOWN_END_NONCE};
 use crate::Result;
 use crate::outbox::Outbox;
 use crate::signer::negotiation::list_voter_ids;
@@ -100,10 +99,7 @@ impl Engine {
                 if signer.is_verified() && self.is_only_renewal_voter() {
                     self.store.put_row(&UNMATCHED_SIGNER, &(), &UnmatchedSigner { signer, end_nonce });
                 }
-                // Without a mark, nothing shows that a later store has existed.
-                let is_undated = end_nonce == 0 && !self.has_ledger() && mark.is_none();
-                let end_nonce = if is_undated { UNKNOWN_END_NONCE } else { end_nonce };
-                self.replace_request_origin((!is_new).then_some(RequestOrigin::Backup { end_nonce }));
+                self.record_restore((!is_new).then_some(end_nonce));
                 self.apply_roster();
             }
         }

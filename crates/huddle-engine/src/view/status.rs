@@ -39,6 +39,21 @@ pub enum Phase {
     Halted,
     /// A release before 0.5 founded the group. The node answers queries from its store, and never sends or is current.
     Archived,
+    /// It was asked to leave before it had heard the group, so it has withdrawn its join and sends nothing. If the key has
+    /// an account from another device, that account is unchanged. The host may stop the process.
+    JoinWithdrawn,
+}
+
+/// A client's request to change its membership.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum MembershipRequest {
+    /// Opens the account.
+    Join,
+    /// Closes the account.
+    Leave,
 }
 
 /// Why a node has halted a group.
@@ -125,7 +140,11 @@ pub struct Status {
     /// Whether the device has no network, so that it can reach no other device. The node sets it, not the engine.
     #[serde(default)]
     pub is_offline: bool,
-    /// Number of this node's submissions that are pending.
+    /// A request that was pending in the backup from which this store was restored, and that the account does not reflect.
+    /// The node has withdrawn it, because a later store may have completed and reversed it. The next join or leave clears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawn_request: Option<MembershipRequest>,
+    /// Number of this node's submissions that are pending and not withdrawn.
     pub pending_count: u32,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_engine::{Engine, EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
+use huddle_engine::{Engine, EntryKind, MemberState, MembershipRequest, PageQuery, Phase, Request, SubmissionState};
 use huddle_store::MemoryDisk;
 use huddle_types::{Admission, Invite, Position};
 use rand::rngs::ChaCha20Rng;
@@ -143,6 +143,10 @@ impl Scenario {
         }
     }
 
+    fn get_withdrawn_request(&self) -> Option<MembershipRequest> {
+        self.network.devices[MEMBER].engine.get_status(self.network.now).withdrawn_request
+    }
+
     /// Heals the network, and checks the account's state, that no leave was repeated, and each payment's result.
     #[track_caller]
     fn assert_outcome(&mut self, is_open: bool) {
@@ -244,22 +248,52 @@ fn valid_invite_replaces_a_used_one_whose_refusal_awaits_an_attestation() {
     scenario.assert_outcome(true);
 }
 
+/// Bug 153.
 #[test]
-fn backup_without_a_ledger_keeps_its_request_despite_earlier_entries() {
-    for is_join in [false, true] {
+fn backup_without_a_ledger_reports_the_request_that_it_withdraws_and_executes_a_repetition() {
+    use MembershipRequest::{Join, Leave};
+    for (request, has_counter) in [(Join, false), (Join, true), (Leave, false), (Leave, true)] {
         let mut scenario = Scenario::with_member();
         scenario.complete_payment("earlier");
-        if is_join {
+        if request == Join {
             scenario.request_leave();
             scenario.wait_for_phase(Phase::Left);
         }
+        let leave_count = scenario.leave_count;
         scenario.wipe_store(true);
-        if !is_join {
+        if request == Leave {
             scenario.request_leave();
         }
-        scenario.restore_without_counter(scenario.create_backup());
-        scenario.assert_outcome(is_join);
+        let backup = scenario.create_backup();
+        if has_counter {
+            // Two further requests advance the counter beyond the backup.
+            (0..2).for_each(|_| scenario.request_join());
+            scenario.request_leave();
+            scenario.restore_backup(backup);
+        } else {
+            scenario.restore_without_counter(backup);
+        }
+        scenario.leave_count = leave_count;
+        scenario.assert_outcome(request == Leave);
+        assert_eq!(scenario.get_withdrawn_request(), Some(request), "has_counter = {has_counter}");
+        if request == Join {
+            scenario.request_join()
+        } else {
+            scenario.request_leave()
+        }
+        assert_eq!(scenario.get_withdrawn_request(), None);
+        scenario.assert_outcome(request == Join);
     }
+}
+
+#[test]
+fn backup_that_can_date_the_history_executes_its_leave() {
+    let mut scenario = Scenario::with_member();
+    scenario.complete_payment("earlier");
+    scenario.request_leave();
+    scenario.restore_without_counter(scenario.create_backup());
+    scenario.assert_outcome(false);
+    assert_eq!(scenario.get_withdrawn_request(), None);
 }
 
 #[test]
@@ -273,9 +307,9 @@ fn backup_without_a_ledger_or_counter_does_not_repeat_a_finished_join() {
     scenario.assert_outcome(false);
 }
 
+/// Bug 153.
 #[test]
-#[should_panic(expected = "bug 153")]
-fn backup_without_a_ledger_keeps_its_leave_beside_a_newer_counter() {
+fn backup_without_a_ledger_reports_its_leave_beside_a_newer_counter() {
     let mut scenario = Scenario::with_member();
     scenario.complete_payment("earlier");
     scenario.wipe_store(true);
@@ -284,7 +318,7 @@ fn backup_without_a_ledger_keeps_its_leave_beside_a_newer_counter() {
     scenario.request_leave();
     scenario.restore_backup(backup);
     scenario.run_for(Duration::from_secs(60));
-    assert_eq!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left, "bug 153");
+    assert_eq!(scenario.get_withdrawn_request(), Some(MembershipRequest::Leave));
 }
 
 #[test]
@@ -346,14 +380,21 @@ fn last_membership_request_prevails_and_payments_keep_their_results_after_any_re
     assert_eq!(Vec::from_iter((0..seed_count).filter(is_failing)), [0; 0], "these seeds fail");
 }
 
+/// Bug 151.
 #[test]
-#[should_panic(expected = "bug 151")]
-fn leave_on_a_device_with_only_the_key_closes_the_account() {
+#[should_panic(expected = "JoinWithdrawn")]
+fn leave_on_a_device_with_only_the_key_does_not_report_the_open_account_as_left() {
     let mut scenario = Scenario::with_member();
     scenario.wipe_store(false);
     scenario.request_leave();
     scenario.run_for(Duration::from_secs(30));
-    assert_eq!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left, "bug 151");
+    assert_ne!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left);
+    assert_eq!(scenario.network.devices[MEMBER].engine.get_phase(), Phase::JoinWithdrawn);
+    scenario.leave_count = 0;
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.assert_outcome(false);
 }
 
 #[test]
@@ -367,4 +408,5 @@ fn backup_without_a_ledger_does_not_execute_a_cancelled_leave() {
     scenario.complete_payment("later");
     scenario.restore_backup(backup);
     scenario.assert_outcome(true);
+    assert_eq!(scenario.get_withdrawn_request(), Some(MembershipRequest::Leave));
 }

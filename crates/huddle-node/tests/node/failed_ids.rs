@@ -1,4 +1,4 @@
-//! A request that has failed does not execute when its client repeats it after the store is lost.
+//! A request that a device has refused does not execute when its client repeats it after the store is lost.
 
 use std::fs;
 
@@ -11,30 +11,43 @@ async fn wait_for_result(group: &Group) -> SubmissionView {
     await_with_timeout(group.wait_for_submission(&"rent".parse().unwrap())).await.unwrap()
 }
 
-/// Lets a transfer fail because its payee has not joined yet. Then runs `prepare` on the closed payer, removes the payer's
-/// store, and returns the result of the repeated transfer.
-async fn repeat_failed_transfer(prepare: impl FnOnce(&mut Device)) -> SubmissionView {
+/// Lets the payer refuse a transfer: by a `Void` because its payee has not joined yet, or if `is_withdrawn` because the
+/// payer's invite is used. Then runs `prepare` on the closed payer, removes the payer's store, and repeats the transfer.
+/// Returns both results.
+async fn repeat_refused_transfer(is_withdrawn: bool, prepare: impl FnOnce(&mut Device)) -> [SubmissionView; 2] {
     let mut devices = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
-    let groups = form_group(&devices[..2]).await;
+    let founder = form_group(&devices[..1]).await.remove(0);
     let [_, payer, payee] = &mut devices;
     let request = Request::Transfer { payee: payee.node.get_public_key(), amount: 5, reference: String::new() };
-    groups[1].update(Engine::sleep).unwrap();
-    wait_for_phase(&groups[1], Phase::Asleep).await;
-    groups[1].submit("rent".parse().unwrap(), request.clone()).unwrap();
-    groups[1].update(Engine::wake).unwrap();
-    assert_eq!(wait_for_result(&groups[1]).await.state, SubmissionState::Failed);
-    let invite = groups[0].create_invite().unwrap();
-    wait_for_phase(&payee.node.join_group(&invite, "payee").unwrap(), Phase::Voting).await;
+    let invites = [(); 3].map(|()| founder.create_invite().unwrap());
+    let join_payee =
+        async || wait_for_phase(&payee.node.join_group(&invites[0], "payee").unwrap(), Phase::Voting).await;
+    if is_withdrawn {
+        join_payee().await;
+    }
+    let sleeper = payer.node.join_group(&invites[usize::from(!is_withdrawn)], "payer").unwrap();
+    if !is_withdrawn {
+        wait_for_phase(&sleeper, Phase::Voting).await;
+    }
+    sleeper.update(Engine::sleep).unwrap();
+    wait_for_phase(&sleeper, Phase::Asleep).await;
+    sleeper.submit("rent".parse().unwrap(), request.clone()).unwrap();
+    sleeper.update(Engine::wake).unwrap();
+    let first = wait_for_result(&sleeper).await;
+    assert_eq!(first.is_withdrawn, is_withdrawn);
+    if !is_withdrawn {
+        join_payee().await;
+    }
 
     let store_path = payer.get_store_path();
     payer.node.close();
     prepare(payer);
     fs::remove_file(store_path).unwrap();
     payer.restart_node(LOOPBACK_UNICAST);
-    let group = payer.node.join_group(&invite, "member").unwrap();
+    let group = payer.node.join_group(&invites[2], "member").unwrap();
     wait_for_phase(&group, Phase::Voting).await;
     group.submit("rent".parse().unwrap(), request).unwrap();
-    wait_for_result(&group).await
+    [first, wait_for_result(&group).await]
 }
 
 fn remove_state_directory(device: &mut Device) {
@@ -42,23 +55,25 @@ fn remove_state_directory(device: &mut Device) {
 }
 
 #[tokio::test]
-async fn failed_id_does_not_execute_after_a_wipe() {
-    let view = repeat_failed_transfer(|_| ()).await;
-    assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Failed, Some("store_restored")));
+async fn withdrawn_id_does_not_execute_after_a_wipe() {
+    let [_, view] = repeat_refused_transfer(true, |_| ()).await;
+    assert_eq!(view.reason.as_deref(), Some("store_restored"));
 }
 
 #[tokio::test]
-async fn failed_id_does_not_execute_after_a_move_of_the_store_and_a_wipe() {
-    let view = repeat_failed_transfer(|device| {
+async fn withdrawn_id_does_not_execute_after_a_move_of_the_store_and_a_wipe() {
+    let views = repeat_refused_transfer(true, |device| {
         remove_state_directory(device);
         device.restart_node(LOOPBACK_UNICAST);
         device.node.close();
     });
-    assert_eq!(view.await.state, SubmissionState::Failed);
+    assert_eq!(views.await[1].reason.as_deref(), Some("store_restored"));
 }
 
+/// Bug 134.
 #[tokio::test]
-#[should_panic(expected = "bug 134")]
-async fn failed_id_does_not_execute_after_a_move_of_only_the_key() {
-    assert_eq!(repeat_failed_transfer(remove_state_directory).await.state, SubmissionState::Failed, "bug 134");
+async fn rejected_id_keeps_its_result_after_a_move_of_only_the_key() {
+    let [first, repeated] = repeat_refused_transfer(false, remove_state_directory).await;
+    assert_eq!((first.state, first.reason.as_deref()), (SubmissionState::Rejected, Some("unknown_account")));
+    assert_eq!(repeated, first);
 }

@@ -1,6 +1,7 @@
 //! A customer's verdicts and tickets after crashes, full disks and restores.
 
 mod dependencies;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 
@@ -283,6 +284,7 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
         let (mut other_ranges, mut abandoned_ids) = (Vec::new(), BTreeSet::new());
         // The ids that only the present store has received.
         let mut exclusive_ids = BTreeSet::new();
+        let mut results = BTreeMap::new();
         for step in 0..40 {
             let id = format!("order-{step}");
             let action = rng.random_range(0..13);
@@ -322,10 +324,11 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
                 (*[0, 20, 50, 300, 3000, 25_000].choose(&mut rng).unwrap(), rng.random_bool(0.6));
             stall.network.run_with_filter(Duration::from_millis(duration_ms), |_, _| is_in_range);
             let engine = &stall.network.devices[1].engine;
-            let is_rejected = |id: &&String| {
-                engine.get_submission(&id.parse().unwrap()).is_ok_and(|view| view.state == SubmissionState::Rejected)
-            };
-            failed_ids.extend(ids.iter().filter(is_rejected).cloned());
+            let views = ids.iter().filter_map(|id| engine.get_submission(&id.parse().unwrap()).ok());
+            for view in views.filter(|view| view.state != SubmissionState::Pending) {
+                failed_ids.extend((view.state == SubmissionState::Rejected).then(|| view.id.to_string()));
+                assert_eq!(*results.entry(view.id.clone()).or_insert(view.clone()), view, "seed={seed} step={step}");
+            }
             let withdrawn_ids =
                 engine.list_withdrawn_submissions().unwrap().into_iter().map(|view| view.id.to_string());
             abandoned_ids.extend(withdrawn_ids.filter(|id| exclusive_ids.contains(id)));
