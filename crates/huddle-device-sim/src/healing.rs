@@ -46,12 +46,11 @@ pub fn wait_for_convergence(world: &mut World) {
     }
 }
 
-/// No user has returned to an earlier device, so each can confirm the present one.
 fn confirm_devices(world: &mut World) {
     for user in 0..world.users.len() {
         let device = world.users[user].device;
         let mut notices = world.list_statuses(device).into_iter().filter_map(|(_, status)| status.store_notice);
-        if notices.any(|notice| notice.code == "device_unconfirmed") {
+        if !world.history.has_reused_device && notices.any(|notice| notice.code == "device_unconfirmed") {
             world.call_node(device, "confirm_device", "", Node::confirm_device);
         }
     }

@@ -19,6 +19,12 @@ pub struct Submission {
     pub device: DeviceId,
     /// The user's [`store_loss_count`](crate::world::User::store_loss_count) at that time.
     pub store_loss_count: u32,
+    /// Likewise its [`device_loss_count`](crate::world::User::device_loss_count).
+    pub device_loss_count: u32,
+    /// Whether it was sent from another device too.
+    pub has_other_sender: bool,
+    /// Whether its first store has shown it as withdrawn in its first group, so that its client may say "nothing was paid".
+    pub is_withdrawn: bool,
     /// Each group to which it was sent, with the first terminal answer from there.
     pub answers: BTreeMap<GroupIndex, Option<Answer>>,
 }
@@ -63,10 +69,17 @@ pub struct History {
     pub intents: BTreeMap<(UserId, GroupIndex), Intent>,
     /// The statements that users saved before they deleted a stall.
     pub saved_statements: Vec<String>,
+    /// Whether an earlier device of any user has run again, so that nobody may confirm a device.
+    pub has_reused_device: bool,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }
 
 impl History {
+    /// Iterates over the shown entries of `group`, by position.
+    pub fn iter_entries(&self, group: GroupIndex) -> impl DoubleEndedIterator<Item = &EntryView> {
+        self.entries.range((group, 0)..(group + 1, 0)).map(|(_, entry)| entry)
+    }
+
     /// Iterates over the applied payments and refunds that carry the reference of `submission`, with their groups.
     pub fn iter_executions(&self, submission: &Submission) -> impl Iterator<Item = (GroupIndex, &EntryView)> {
         self.iter_applied_transfers().filter(|(_, entry)| entry.reference == submission.id.as_str())

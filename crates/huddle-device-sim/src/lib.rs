@@ -50,7 +50,7 @@ pub fn run_seed(seed: u64) -> Report {
 
 fn take_random_steps(world: &mut World) {
     // A run without some kinds of steps reaches states that those would end early.
-    let mut steps = Vec::from_iter(actions::PAYMENTS);
+    let mut steps = Vec::from_iter(actions::COMMON_ACTIONS);
     steps.extend(actions::ACTIONS.iter().filter(|_| world.rng.random_bool(0.75)));
     steps.extend(faults::FAULTS.iter().filter(|_| world.rng.random_bool(0.55)));
     for _ in 0..world.rng.random_range(20..80) {

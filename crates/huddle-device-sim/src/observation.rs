@@ -91,6 +91,7 @@ fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
 /// Records that `device` has shown `view` for the submission at `index` of the history.
 pub fn record_answer(world: &mut World, device: DeviceId, group: GroupIndex, index: usize, view: &SubmissionView) {
     let mut parts = vec![format!("{:?}", view.state)];
+    parts.extend(view.is_withdrawn.then(|| "withdrawn".to_owned()));
     parts.extend(view.position.map(|position| format!("at {position}")));
     parts.extend(view.reason.clone());
     parts.extend(view.waiting_for.map(|reason| format!("waits for {reason:?}")));

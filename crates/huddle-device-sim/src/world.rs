@@ -40,6 +40,8 @@ pub struct User {
     pub tickets: Vec<(BearerTicket, DeviceId)>,
     /// How many times a fault has taken or rolled back the user's data directory.
     pub store_loss_count: u32,
+    /// How many times the user has changed to a device that lacks the latest data directory.
+    pub device_loss_count: u32,
 }
 
 pub struct SimulatedDevice {
@@ -47,8 +49,6 @@ pub struct SimulatedDevice {
     pub directory: PathBuf,
     /// `None` while the device is off.
     pub node: Option<Node>,
-    /// Whether the device, or one whose data directory it has, started with only the key.
-    pub has_imported_key: bool,
 }
 
 /// What the users know of a group.
@@ -205,7 +205,7 @@ impl World {
     /// Adds a device of `owner` that is off and has no files.
     pub fn add_device(&mut self, owner: UserId) -> DeviceId {
         let directory = self.directory.path().join(self.devices.len().to_string());
-        self.devices.push(SimulatedDevice { owner, directory, node: None, has_imported_key: false });
+        self.devices.push(SimulatedDevice { owner, directory, node: None });
         self.scheduler.add_device()
     }
 

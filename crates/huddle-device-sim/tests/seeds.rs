@@ -5,8 +5,8 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 const SEED_COUNT: u64 = 64;
 
-/// The oracles that bugs 134, 151 and 803 still violate.
-const VIOLATED_ORACLES: &[&str] = &["executions", "finality", "membership", "settlement", "tickets"];
+/// The oracles that bugs 151, 803 and 871 still violate.
+const VIOLATED_ORACLES: &[&str] = &["executions", "membership", "settlement", "tickets"];
 
 /// The seeds must reach each of these, or else they show little.
 const REQUIRED_COUNTS: &[&str] = &[
@@ -22,11 +22,14 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.settlement.exact",
     "checked.settlement.exit_3",
     "checked.tickets.exact",
+    "checked.withdrawal",
     "fault.crash_at_sync",
     "fault.move",
     "fault.partition",
     "fault.replace_from_key",
     "fault.restore",
+    "fault.return_to_old_device",
+    "fault.second_device",
     "fault.suspend",
     "fault.wipe",
     "group.running",

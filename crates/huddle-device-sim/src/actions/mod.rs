@@ -8,7 +8,8 @@ pub mod tickets;
 use crate::Step;
 
 /// The actions of every run.
-pub const PAYMENTS: &[Step] = &[(22, payments::buy), (14, payments::pay), (18, payments::repeat_submission)];
+pub const COMMON_ACTIONS: &[Step] =
+    &[(22, payments::buy), (14, payments::pay), (18, payments::repeat_submission), (5, crate::faults::save_backup)];
 
 /// The actions that a run may leave out.
 pub const ACTIONS: &[Step] = &[

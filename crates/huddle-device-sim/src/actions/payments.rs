@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::{membership, stalls, tickets};
 use crate::history::Submission;
 use crate::observation::record_answer;
-use crate::world::{GroupIndex, UserId, World};
+use crate::world::{GroupIndex, User, UserId, World};
 
 pub fn buy(world: &mut World) -> Option<()> {
     let (user, _) = world.choose_user(|world, user| !world.users[user].tickets.is_empty())?;
@@ -60,14 +60,15 @@ pub fn repeat_submission(world: &mut World) -> Option<()> {
         let indices = list_indices(world, user);
         let start = if world.rng.random_bool(0.5) { indices.len().saturating_sub(2) } else { 0 };
         let index = world.choose(indices[start..].to_vec())?;
-        let Submission { mut group, request, device: first_device, .. } = world.history.submissions[index].clone();
+        let Submission { mut group, request, device_loss_count, answers, .. } =
+            world.history.submissions[index].clone();
         if matches!(request, Request::Purchase { .. }) {
             tickets::ensure_ticket(world, user);
             // A new device cannot know what its key has paid at other stalls (bug 271).
-            let knows_other_stalls = device == first_device;
-            if knows_other_stalls && world.history.submissions[index].device == device && world.rng.random_bool(0.3) {
+            let knows_other_stalls = world.users[user].device_loss_count == device_loss_count;
+            if knows_other_stalls && world.rng.random_bool(0.3) {
                 group = stalls::choose_stall(world, world.groups[group].vendor?)?;
-            } else if world.history.submissions[index].answers.len() > 1 && !knows_other_stalls {
+            } else if !knows_other_stalls && answers.len() > 1 {
                 continue;
             }
         } else if !world.list_statuses(device).iter().any(|(each, _)| *each == group) {
@@ -102,15 +103,27 @@ pub fn send_new_submission(
 ) -> Option<()> {
     let index = world.history.submissions.len();
     let id: SubmissionId = format!("id{index}").parse().expect("the id is valid");
-    let (device, store_loss_count) = (world.users[user].device, world.users[user].store_loss_count);
-    let (request, answers) = (build_request(id.to_string()), Default::default());
-    world.history.submissions.push(Submission { user, id, request, group, device, store_loss_count, answers });
+    let User { device, store_loss_count, device_loss_count, .. } = world.users[user];
+    world.history.submissions.push(Submission {
+        user,
+        request: build_request(id.to_string()),
+        id,
+        group,
+        device,
+        store_loss_count,
+        device_loss_count,
+        has_other_sender: false,
+        is_withdrawn: false,
+        answers: Default::default(),
+    });
     send_submission(world, index, group)
 }
 
 fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option<()> {
-    world.history.submissions[index].answers.entry(group).or_default();
-    let Submission { user, id, request, .. } = world.history.submissions[index].clone();
+    let submission = &mut world.history.submissions[index];
+    submission.answers.entry(group).or_default();
+    submission.has_other_sender |= world.users[submission.user].device != submission.device;
+    let Submission { user, id, request, .. } = submission.clone();
     let (device, group_id) = (world.users[user].device, world.groups[group].id);
     let (name, details) = match &request {
         Request::Purchase { amount, timeout_s, .. } => ("buy", format!("{amount}, timeout {timeout_s:?}")),

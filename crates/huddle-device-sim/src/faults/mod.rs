@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 pub use self::process::stop_crashed_devices;
+pub use self::storage::save_backup;
 use crate::Step;
 use crate::world::World;
 
@@ -21,6 +22,7 @@ pub const FAULTS: &[Step] = &[
     (5, network::disconnect_device),
     (2, network::partition_devices),
     (3, storage::restore_backup),
+    (3, storage::reuse_device),
     (2, storage::wipe_device),
     (1, storage::move_data_directory),
     (2, storage::replace_device),

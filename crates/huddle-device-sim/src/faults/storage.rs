@@ -3,20 +3,23 @@
 use huddle_node::Node;
 use rand::RngExt;
 
+use super::choose_fault_duration;
 use super::network::disconnect_temporarily;
 use super::process::restart_device;
 use crate::disk;
 use crate::world::{DeviceId, UserId, World};
 
-/// Saves a backup of a device, or restores the one that it has.
+pub fn save_backup(world: &mut World) -> Option<()> {
+    let (_, device) = world.choose_user(|_, _| true)?;
+    world.trace(format_args!("{} saves a backup", world.format_device(device)));
+    disk::save_backup(&world.devices[device].directory);
+    Some(())
+}
+
 pub fn restore_backup(world: &mut World) -> Option<()> {
-    let (user, device) = world.choose_user(|_, _| true)?;
+    let (user, device) =
+        world.choose_user(|world, user| disk::has_backup(&world.devices[world.users[user].device].directory))?;
     let directory = world.devices[device].directory.clone();
-    if !disk::has_backup(&directory) || world.rng.random_bool(0.25) {
-        world.trace(format_args!("{} saves a backup", world.format_device(device)));
-        disk::save_backup(&directory);
-        return Some(());
-    }
     world.stop_device(device);
     disk::restore_backup(&directory, &directory);
     start_after_store_loss(world, user, device, "restore")
@@ -38,7 +41,6 @@ pub fn move_data_directory(world: &mut World) -> Option<()> {
     world.stop_device(old_device);
     let device = world.add_device(user);
     disk::copy_data_directory(&world.devices[old_device].directory, &world.devices[device].directory);
-    world.devices[device].has_imported_key = world.devices[old_device].has_imported_key;
     start_after_store_loss(world, user, device, "move")
 }
 
@@ -46,6 +48,7 @@ pub fn move_data_directory(world: &mut World) -> Option<()> {
 pub fn replace_device(world: &mut World) -> Option<()> {
     let (user, old_device) = world.choose_user(|_, _| true)?;
     world.stop_device(old_device);
+    world.users[user].device_loss_count += 1;
     let device = world.add_device(user);
     let [old_directory, directory] = [old_device, device].map(|each| world.devices[each].directory.clone());
     if disk::has_backup(&old_directory) && world.rng.random_bool(0.5) {
@@ -53,8 +56,35 @@ pub fn replace_device(world: &mut World) -> Option<()> {
         return start_after_store_loss(world, user, device, "replace_from_backup");
     }
     disk::copy_key(&old_directory, &directory);
-    world.devices[device].has_imported_key = true;
     start_after_store_loss(world, user, device, "replace_from_key")
+}
+
+/// Switches an earlier device of a user on again, whether or not it was retired. Either the user has lost the present
+/// device and returns to that one, or both run for a while.
+pub fn reuse_device(world: &mut World) -> Option<()> {
+    let is_unused = |&device: &DeviceId| {
+        world.devices[device].node.is_none() && world.users[world.devices[device].owner].device != device
+    };
+    let device = world.choose(Vec::from_iter((0..world.devices.len()).filter(is_unused)))?;
+    let user = world.devices[device].owner;
+    world.history.has_reused_device = true;
+    if world.rng.random_bool(0.5) {
+        world.stop_device(world.users[user].device);
+        world.users[user].device_loss_count += 1;
+        return start_after_store_loss(world, user, device, "return_to_old_device");
+    }
+    world.count("fault.second_device");
+    // The old device may have a pending join or leave of its own.
+    world.history.intents.retain(|&(each, _), _| each != user);
+    world.start_device(device, None);
+    let duration = choose_fault_duration(world);
+    world.schedule_repair(duration, move |world| {
+        world.history.intents.retain(|&(each, _), _| each != user);
+        if world.users[user].device != device {
+            world.stop_device(device);
+        }
+    });
+    Some(())
 }
 
 /// Makes `device` that of `user`, and starts it, often out of range.

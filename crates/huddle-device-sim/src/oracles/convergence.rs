@@ -21,23 +21,25 @@ fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
     world.users.iter().filter_map(|user| get_status(user.device)).collect()
 }
 
+fn has_store_loss(world: &World, group: GroupIndex) -> bool {
+    world.groups[group].members.iter().any(|&user| world.users[user].store_loss_count > 0)
+}
+
 pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     let statuses = list_statuses(world, group);
-    let has_status = |predicate: fn(&Status) -> bool| statuses.iter().any(|(_, status)| predicate(status));
-    let has_store_loss = world.groups[group].members.iter().any(|&user| world.users[user].store_loss_count > 0);
-    if world.history.entries.range((group, 0)..(group + 1, 0)).any(|(_, entry)| entry.kind == EntryKind::Dissolved) {
+    let is_stopped = |(_, status): &(DeviceId, Status)| match status.store_notice.as_ref().map(|notice| &*notice.code) {
+        Some("device_unconfirmed") => world.history.has_reused_device,
+        code => code == Some("too_few_intact_voters"),
+    };
+    let holds_ledger = |(_, status): &(DeviceId, Status)| {
+        let has_ledger = status.is_current || status.log_head.length > 0 || status.store_notice.is_some();
+        has_ledger && !status.is_customer && !matches!(status.phase, Phase::Joining | Phase::Left | Phase::Halted)
+    };
+    if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved) {
         GroupState::Dissolved
-    } else if has_store_loss
-        && has_status(|status| {
-            status.store_notice.as_ref().is_some_and(|notice| notice.code == "too_few_intact_voters")
-        })
-    {
+    } else if has_store_loss(world, group) && statuses.iter().any(is_stopped) {
         GroupState::Stopped
-    } else if has_store_loss
-        && !has_status(|status| {
-            !status.is_customer && !matches!(status.phase, Phase::Joining | Phase::Left | Phase::Halted)
-        })
-    {
+    } else if has_store_loss(world, group) && !statuses.iter().any(holds_ledger) {
         GroupState::Abandoned
     } else {
         GroupState::Running
@@ -47,28 +49,28 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
 /// Describes the first device that has not converged.
 pub fn find_divergence(world: &World) -> Option<String> {
     (0..world.groups.len()).filter(|&group| get_group_state(world, group) == GroupState::Running).find_map(|group| {
-        let log_length = world
-            .history
-            .entries
-            .range(..(group + 1, 0))
-            .next_back()
-            .filter(|((each, _), _)| *each == group)
-            .map_or(0, |((_, position), _)| position + 1);
         list_statuses(world, group).into_iter().find_map(|(device, status)| {
-            let problem = match status.phase {
-                Phase::Left | Phase::Halted => return None,
-                Phase::Voting | Phase::Following | Phase::Asleep if status.pending_count > 0 => {
-                    "has pending submissions"
-                }
-                Phase::Following | Phase::Asleep if status.is_customer => return None,
-                Phase::Voting | Phase::Following if status.log_head.length < log_length => "is behind",
-                Phase::Voting | Phase::Following => return None,
-                _ => "is in a transient phase",
-            };
+            let problem = find_problem(world, group, &status)?;
             let (device_name, group_name) = (world.format_device(device), world.format_group(group));
             Some(format!("{device_name} in {group_name} {problem}: {}", describe_status(world, &status)))
         })
     })
+}
+
+fn find_problem(world: &World, group: GroupIndex, status: &Status) -> Option<&'static str> {
+    let log_length = world.history.iter_entries(group).next_back().map_or(0, |entry| entry.position + 1);
+    match status.phase {
+        Phase::Left | Phase::Halted => None,
+        Phase::Voting | Phase::Following | Phase::Asleep if status.pending_count > 0 => Some("has pending submissions"),
+        Phase::Following | Phase::Asleep if status.is_customer => None,
+        Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),
+        // Only a fault may take the last copy of an entry, and never a deletion.
+        Phase::Voting | Phase::Following if status.missing_entry_count > 0 && !has_store_loss(world, group) => {
+            Some("lacks entries")
+        }
+        Phase::Voting | Phase::Following => None,
+        _ => Some("is in a transient phase"),
+    }
 }
 
 pub fn count_outcomes(world: &mut World) {

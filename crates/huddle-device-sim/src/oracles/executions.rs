@@ -1,4 +1,5 @@
 //! An id executes at most once, over all stalls of a vendor, and exactly where an answer says so.
+//! A withdrawn id does not execute unless its user sends it from another device.
 
 use huddle_engine::{EntryResult, SubmissionState};
 
@@ -8,6 +9,9 @@ use crate::world::World;
 pub fn check_executions(world: &mut World) {
     let messages =
         Vec::from_iter(world.history.submissions.iter().filter_map(|each| find_violation(&world.history, each)));
+    if world.history.submissions.iter().any(|each| each.is_withdrawn && !each.has_other_sender) {
+        world.count("checked.withdrawal");
+    }
     messages.into_iter().for_each(|message| world.report_violation("executions", message));
 }
 
@@ -16,6 +20,12 @@ fn find_violation(history: &History, submission: &Submission) -> Option<String> 
     let executions = Vec::from_iter(history.iter_executions(submission).map(|(group, entry)| (group, entry.position)));
     if executions.len() > 1 {
         return Some(format!("{id} was applied at each (group, position) of {executions:?}"));
+    }
+    if submission.is_withdrawn
+        && !submission.has_other_sender
+        && executions.iter().any(|(group, _)| *group == submission.group)
+    {
+        return Some(format!("{id} read withdrawn, and was applied at (group, position) {executions:?}"));
     }
     for (&group, answer) in &submission.answers {
         let Some(answer) = answer else { continue };

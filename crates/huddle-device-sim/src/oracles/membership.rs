@@ -12,8 +12,9 @@ pub fn check_intents(world: &mut World) {
             continue;
         }
         let key = Some(world.users[user].key);
-        let entries = world.history.entries.range((group, 0)..(group + 1, 0)).map(|(_, entry)| entry);
-        let mut own_entries = entries.filter(|entry| entry.account.as_ref().is_some_and(|account| account.key == key));
+        let entries = Vec::from_iter(world.history.iter_entries(group));
+        let mut own_entries =
+            entries.into_iter().filter(|entry| entry.account.as_ref().is_some_and(|account| account.key == key));
         let last_change = own_entries.rfind(|entry| matches!(entry.kind, EntryKind::Join | EntryKind::Left));
         let is_open = match last_change {
             // The group may refuse an invite whose host has left since.
