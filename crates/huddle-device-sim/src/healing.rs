@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use huddle_engine::Phase;
 use huddle_node::Node;
+use rand::RngExt;
 
-use crate::actions::membership::join_group_as;
+use crate::actions::membership::{join_group_as, request_dissolution};
 use crate::faults::stop_crashed_devices;
-use crate::oracles::convergence;
+use crate::oracles::convergence::{self, GroupState, get_group_state};
 use crate::world::World;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
+const DISSOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn heal_world(world: &mut World) {
     world.trace("HEALING");
@@ -25,7 +28,9 @@ pub fn heal_world(world: &mut World) {
         let statuses = world.list_statuses(device);
         for group in 0..world.groups.len() {
             // The group may need this member's vote.
-            if world.groups[group].members.contains(&user) && statuses.iter().all(|(each, _)| *each != group) {
+            if world.groups[group].members.contains(&user)
+                && statuses.iter().all(|(each, status)| *each != group || status.phase == Phase::JoinWithdrawn)
+            {
                 join_group_as(world, user, group);
             }
         }
@@ -34,7 +39,7 @@ pub fn heal_world(world: &mut World) {
 }
 
 /// Lets time pass until every group has converged, and reports a violation at the timeout.
-pub fn wait_for_convergence(world: &mut World) {
+fn wait_for_convergence(world: &mut World) {
     let has_converged = |world: &mut World| {
         confirm_devices(world);
         convergence::find_divergence(world).is_none()
@@ -54,4 +59,31 @@ fn confirm_devices(world: &mut World) {
             world.call_node(device, "confirm_device", "", Node::confirm_device);
         }
     }
+}
+
+/// In most runs, the staff dissolve their stalls before the operator collects the statements.
+pub fn close_stalls(world: &mut World) {
+    if world.rng.random_bool(0.25) {
+        return;
+    }
+    let mut stalls = Vec::new();
+    for user in 0..world.users.len() {
+        let device = world.users[user].device;
+        for (group, status) in world.list_statuses(device) {
+            if world.groups[group].vendor.is_some()
+                && status.phase == Phase::Voting
+                && get_group_state(world, group) == GroupState::Running
+            {
+                request_dissolution(world, device, group);
+                stalls.push((device, group));
+            }
+        }
+    }
+    let is_closed = |world: &World, device, group| {
+        world
+            .query_group(device, group, |group| group.get_status())
+            .is_some_and(|status| status.phase == Phase::Dissolved)
+    };
+    world
+        .wait_until(DISSOLUTION_TIMEOUT, |world| stalls.iter().all(|&(device, group)| is_closed(world, device, group)));
 }

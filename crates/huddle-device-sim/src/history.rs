@@ -17,10 +17,10 @@ pub struct Submission {
     pub group: GroupIndex,
     /// The device from which it was sent first.
     pub device: DeviceId,
-    /// The user's [`store_loss_count`](crate::world::User::store_loss_count) at that time.
-    pub store_loss_count: u32,
-    /// Likewise its [`device_loss_count`](crate::world::User::device_loss_count).
-    pub device_loss_count: u32,
+    /// Whether a fault or a deletion has since taken the store to which it was sent first.
+    pub has_lost_store: bool,
+    /// Whether its user has since changed to a device that lacks the latest data directory.
+    pub has_lost_device: bool,
     /// Whether it was sent from another device too.
     pub has_other_sender: bool,
     /// Whether its first store has shown it as withdrawn in its first group, so that its client may say "nothing was paid".
@@ -67,7 +67,7 @@ pub struct History {
     pub entries: BTreeMap<(GroupIndex, u64), EntryView>,
     /// Each acknowledged intent whose store no fault has taken since.
     pub intents: BTreeMap<(UserId, GroupIndex), Intent>,
-    /// The statements that users saved before they deleted a stall.
+    /// The statements that users saved during the run, which may be stale.
     pub saved_statements: Vec<String>,
     /// Whether an earlier device of any user has run again, so that nobody may confirm a device.
     pub has_reused_device: bool,
@@ -75,6 +75,10 @@ pub struct History {
 }
 
 impl History {
+    pub fn iter_submissions_mut(&mut self, user: UserId) -> impl Iterator<Item = &mut Submission> {
+        self.submissions.iter_mut().filter(move |submission| submission.user == user)
+    }
+
     /// Iterates over the shown entries of `group`, by position.
     pub fn iter_entries(&self, group: GroupIndex) -> impl DoubleEndedIterator<Item = &EntryView> {
         self.entries.range((group, 0)..(group + 1, 0)).map(|(_, entry)| entry)

@@ -30,6 +30,7 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
             stall_code: None,
             invite: None,
+            member_devices: Default::default(),
             members: world.users.iter().position(|user| user.key == status.key).into_iter().collect(),
         });
         world.groups.len() - 1
@@ -38,6 +39,9 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
 
 fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     let group = register_group(world, status);
+    if status.is_current && !status.is_customer {
+        world.groups[group].member_devices.insert(device);
+    }
     let text = describe_status(world, status);
     let observation = world.history.observations.entry((device, group)).or_default();
     if observation.status_text != text {

@@ -81,7 +81,7 @@ fn add_user(world: &mut World, vendor: Option<VendorId>) -> UserId {
     let device = world.add_device(world.users.len());
     world.start_device(device, None);
     let key = world.query_node(device, Node::get_public_key).expect("the device is on");
-    world.users.push(User { key, device, vendor, tickets: Vec::new(), store_loss_count: 0, device_loss_count: 0 });
+    world.users.push(User { key, device, vendor, tickets: Vec::new(), has_lost_store: false });
     world.users.len() - 1
 }
 

@@ -38,10 +38,8 @@ pub struct User {
     pub vendor: Option<VendorId>,
     /// Each ticket that was issued to the user, with the only device to which the user adds it.
     pub tickets: Vec<(BearerTicket, DeviceId)>,
-    /// How many times a fault has taken or rolled back the user's data directory.
-    pub store_loss_count: u32,
-    /// How many times the user has changed to a device that lacks the latest data directory.
-    pub device_loss_count: u32,
+    /// Whether a fault has taken or rolled back the user's data directory.
+    pub has_lost_store: bool,
 }
 
 pub struct SimulatedDevice {
@@ -62,6 +60,8 @@ pub struct KnownGroup {
     pub invite: Option<Invite>,
     /// The users that have founded it or asked to join it, other than customers.
     pub members: BTreeSet<UserId>,
+    /// The devices that have shown it as current to a member.
+    pub member_devices: BTreeSet<DeviceId>,
 }
 
 type Repair = Box<dyn FnOnce(&mut World)>;

@@ -19,6 +19,8 @@ const REQUIRED_COUNTS: &[&str] = &[
     "call.reopen_stall.ok",
     "checked.intent.join",
     "checked.intent.leave",
+    "checked.reissue.exact",
+    "checked.reissue.refused",
     "checked.settlement.exact",
     "checked.settlement.exit_3",
     "checked.tickets.exact",

@@ -5,6 +5,7 @@ use huddle_node::Group;
 use huddle_types::Invite;
 use rand::RngExt;
 
+use super::stalls::save_statement_of;
 use crate::history::Intent;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, UserId, World};
 
@@ -27,7 +28,8 @@ pub fn join_group(world: &mut World) -> Option<()> {
         let statuses = world.list_statuses(world.users[user].device);
         let is_joined = |group| {
             statuses.iter().any(|(each, status)| {
-                *each == group && !matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Halted)
+                *each == group
+                    && !matches!(status.phase, Phase::Leaving | Phase::Left | Phase::JoinWithdrawn | Phase::Halted)
             })
         };
         Vec::from_iter(
@@ -58,8 +60,11 @@ pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Opti
 pub fn leave_group(world: &mut World) -> Option<()> {
     let (user, device, group) = world.choose_membership(|_, status| !has_ended(status))?;
     world.history.intents.remove(&(user, group));
-    world.call_group(device, "leave", group, |group| group.update(Engine::leave))?.ok()?;
-    world.history.intents.insert((user, group), Intent::Leave);
+    let leave = |group: &Group| group.update(Engine::leave).and_then(|()| group.get_status());
+    // A withdrawn join says nothing about an account that the key has opened elsewhere.
+    if world.call_group(device, "leave", group, leave)?.ok()?.phase != Phase::JoinWithdrawn {
+        world.history.intents.insert((user, group), Intent::Leave);
+    }
     Some(())
 }
 
@@ -79,18 +84,18 @@ pub fn request_dissolution(world: &mut World, device: DeviceId, group: GroupInde
 pub fn delete_group(world: &mut World) -> Option<()> {
     let (user, device, group) = world.choose_membership(|_, status| has_ended(status))?;
     if world.users[user].vendor.is_some() && world.rng.random_bool(0.8) {
-        let statement = crate::oracles::settlement::export_statement(world, device, group);
-        world.history.saved_statements.extend(statement);
+        save_statement_of(world, device, group);
     }
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
     let result = world.call_node(device, "delete", name, |node| node.delete_group(group_id, true));
     if !matches!(result, Some(Err(_))) {
         world.history.intents.remove(&(user, group));
+        world.history.iter_submissions_mut(user).for_each(|each| each.has_lost_store |= each.group == group);
         world.history.observations.remove(&(device, group));
     }
     Some(())
 }
 
 fn has_ended(status: &Status) -> bool {
-    matches!(status.phase, Phase::Leaving | Phase::Left | Phase::Dissolved | Phase::Halted)
+    matches!(status.phase, Phase::Leaving | Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved | Phase::Halted)
 }

@@ -21,4 +21,5 @@ pub const ACTIONS: &[Step] = &[
     (1, membership::dissolve_group),
     (3, stalls::open_stall),
     (2, stalls::reopen_stall),
+    (2, stalls::save_statement),
 ];

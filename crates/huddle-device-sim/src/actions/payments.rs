@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::{membership, stalls, tickets};
 use crate::history::Submission;
 use crate::observation::record_answer;
-use crate::world::{GroupIndex, User, UserId, World};
+use crate::world::{GroupIndex, UserId, World};
 
 pub fn buy(world: &mut World) -> Option<()> {
     let (user, _) = world.choose_user(|world, user| !world.users[user].tickets.is_empty())?;
@@ -60,15 +60,13 @@ pub fn repeat_submission(world: &mut World) -> Option<()> {
         let indices = list_indices(world, user);
         let start = if world.rng.random_bool(0.5) { indices.len().saturating_sub(2) } else { 0 };
         let index = world.choose(indices[start..].to_vec())?;
-        let Submission { mut group, request, device_loss_count, answers, .. } =
-            world.history.submissions[index].clone();
+        let Submission { mut group, request, has_lost_device, answers, .. } = world.history.submissions[index].clone();
         if matches!(request, Request::Purchase { .. }) {
             tickets::ensure_ticket(world, user);
             // A new device cannot know what its key has paid at other stalls (bug 271).
-            let knows_other_stalls = world.users[user].device_loss_count == device_loss_count;
-            if knows_other_stalls && world.rng.random_bool(0.3) {
+            if !has_lost_device && world.rng.random_bool(0.3) {
                 group = stalls::choose_stall(world, world.groups[group].vendor?)?;
-            } else if !knows_other_stalls && answers.len() > 1 {
+            } else if has_lost_device && answers.len() > 1 {
                 continue;
             }
         } else if !world.list_statuses(device).iter().any(|(each, _)| *each == group) {
@@ -87,7 +85,7 @@ fn count_repetition(world: &mut World, index: usize, group: GroupIndex) {
     let cases = [
         ("at_other_stall", group != submission.group),
         ("on_other_device", user.device != submission.device),
-        ("after_store_loss", user.store_loss_count > submission.store_loss_count),
+        ("after_store_loss", submission.has_lost_store),
     ];
     for (case, _) in cases.into_iter().filter(|(_, has_occurred)| *has_occurred) {
         world.count(format!("repeat.{}.{case}", if is_paid { "paid" } else { "unpaid" }));
@@ -103,15 +101,15 @@ pub fn send_new_submission(
 ) -> Option<()> {
     let index = world.history.submissions.len();
     let id: SubmissionId = format!("id{index}").parse().expect("the id is valid");
-    let User { device, store_loss_count, device_loss_count, .. } = world.users[user];
+    let device = world.users[user].device;
     world.history.submissions.push(Submission {
         user,
         request: build_request(id.to_string()),
         id,
         group,
         device,
-        store_loss_count,
-        device_loss_count,
+        has_lost_store: false,
+        has_lost_device: false,
         has_other_sender: false,
         is_withdrawn: false,
         answers: Default::default(),

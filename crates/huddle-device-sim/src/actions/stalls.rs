@@ -1,5 +1,6 @@
 //! Opens and replaces stalls.
 
+use huddle_engine::Engine;
 use huddle_node::{Group, Node};
 use rand::RngExt;
 
@@ -48,4 +49,22 @@ pub fn choose_stall(world: &mut World, vendor: VendorId) -> Option<GroupIndex> {
         |&group: &GroupIndex| world.groups[group].vendor == Some(vendor) && world.groups[group].stall_code.is_some();
     let stalls = Vec::from_iter((0..world.groups.len()).filter(has_code));
     if world.rng.random_bool(0.7) { stalls.last().copied() } else { world.choose(stalls) }
+}
+
+pub fn export_statement(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<String> {
+    Some(
+        world.call_group(device, "export_statement", group, |group| group.update(Engine::export_statement))?.ok()?.file,
+    )
+}
+
+/// Staff or a customer save a statement, which the operator gets whatever happens to their device.
+pub fn save_statement(world: &mut World) -> Option<()> {
+    let (_, device, group) = world.choose_membership(|group, _| group.vendor.is_some())?;
+    save_statement_of(world, device, group);
+    Some(())
+}
+
+pub fn save_statement_of(world: &mut World, device: DeviceId, group: GroupIndex) {
+    let statement = export_statement(world, device, group);
+    world.history.saved_statements.extend(statement);
 }

@@ -48,7 +48,7 @@ pub fn move_data_directory(world: &mut World) -> Option<()> {
 pub fn replace_device(world: &mut World) -> Option<()> {
     let (user, old_device) = world.choose_user(|_, _| true)?;
     world.stop_device(old_device);
-    world.users[user].device_loss_count += 1;
+    world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_device = true);
     let device = world.add_device(user);
     let [old_directory, directory] = [old_device, device].map(|each| world.devices[each].directory.clone());
     if disk::has_backup(&old_directory) && world.rng.random_bool(0.5) {
@@ -70,7 +70,7 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
     world.history.has_reused_device = true;
     if world.rng.random_bool(0.5) {
         world.stop_device(world.users[user].device);
-        world.users[user].device_loss_count += 1;
+        world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_device = true);
         return start_after_store_loss(world, user, device, "return_to_old_device");
     }
     world.count("fault.second_device");
@@ -92,7 +92,8 @@ fn start_after_store_loss(world: &mut World, user: UserId, device: DeviceId, fau
     world.count(format!("fault.{fault_name}"));
     world.trace(format_args!("{} FAULT {fault_name}", world.format_device(device)));
     world.users[user].device = device;
-    world.users[user].store_loss_count += 1;
+    world.users[user].has_lost_store = true;
+    world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_store = true);
     world.history.intents.retain(|&(each, _), _| each != user);
     world.history.observations.retain(|&(each, _), _| each != device);
     if world.rng.random_bool(0.4) {

@@ -22,18 +22,23 @@ fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
 }
 
 fn has_store_loss(world: &World, group: GroupIndex) -> bool {
-    world.groups[group].members.iter().any(|&user| world.users[user].store_loss_count > 0)
+    world.groups[group].members.iter().any(|&user| world.users[user].has_lost_store)
 }
 
 pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     let statuses = list_statuses(world, group);
+    let has_voter = statuses.iter().any(|(_, status)| status.phase == Phase::Voting);
     let is_stopped = |(_, status): &(DeviceId, Status)| match status.store_notice.as_ref().map(|notice| &*notice.code) {
         Some("device_unconfirmed") => world.history.has_reused_device,
+        // The user has returned to this device, and has lost the one with the vote.
+        Some("store_replaced") => world.history.has_reused_device && !status.is_current && !has_voter,
         code => code == Some("too_few_intact_voters"),
     };
     let holds_ledger = |(_, status): &(DeviceId, Status)| {
         let has_ledger = status.is_current || status.log_head.length > 0 || status.store_notice.is_some();
-        has_ledger && !status.is_customer && !matches!(status.phase, Phase::Joining | Phase::Left | Phase::Halted)
+        has_ledger
+            && !status.is_customer
+            && !matches!(status.phase, Phase::Joining | Phase::Left | Phase::JoinWithdrawn | Phase::Halted)
     };
     if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved) {
         GroupState::Dissolved
@@ -60,7 +65,7 @@ pub fn find_divergence(world: &World) -> Option<String> {
 fn find_problem(world: &World, group: GroupIndex, status: &Status) -> Option<&'static str> {
     let log_length = world.history.iter_entries(group).next_back().map_or(0, |entry| entry.position + 1);
     match status.phase {
-        Phase::Left | Phase::Halted => None,
+        Phase::Left | Phase::JoinWithdrawn | Phase::Halted => None,
         Phase::Voting | Phase::Following | Phase::Asleep if status.pending_count > 0 => Some("has pending submissions"),
         Phase::Following | Phase::Asleep if status.is_customer => None,
         Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),

@@ -14,9 +14,8 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, inde
     let answer = Answer::from(view);
     let submission = &mut world.history.submissions[index];
     if answer.state == SubmissionState::Pending {
-        let is_first_store = world.users[submission.user].store_loss_count == submission.store_loss_count;
         let is_unpaid = view.is_withdrawn && view.reason.as_deref() != Some("store_restored");
-        submission.is_withdrawn |= is_unpaid && is_first_store && group == submission.group;
+        submission.is_withdrawn |= is_unpaid && !submission.has_lost_store && group == submission.group;
         return;
     }
     let is_on_other_device = submission.device != device;

@@ -5,7 +5,7 @@ pub mod convergence;
 mod executions;
 pub mod finality;
 mod membership;
-pub mod settlement;
+mod settlement;
 mod tickets;
 
 use crate::world::World;
@@ -14,7 +14,7 @@ use crate::world::World;
 pub fn check_final_state(world: &mut World) {
     convergence::count_outcomes(world);
     membership::check_intents(world);
-    settlement::close_stalls(world);
+    crate::healing::close_stalls(world);
     executions::check_executions(world);
     accusations::check_proofs(world);
     tickets::check_held_value(world);

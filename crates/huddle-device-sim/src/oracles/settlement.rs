@@ -1,97 +1,79 @@
-//! `settle` pays each vendor its true sales and leaves each customer the rest, or exits with 3.
+//! `settle` pays each vendor its true sales and leaves each customer the rest, or exits with 3. `reissue` likewise finds
+//! the true remainder, or refuses.
+//!
+//! No settlement can notice a stall that none of the devices which hand in a vendor's statement has heard of.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_engine::{Engine, Phase};
 use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
-use huddle_settlement::{Settlement, Terms, Vendor, settle};
+use huddle_settlement::{Settlement, Terms, Vendor, compute_remainder, settle};
 use rand::RngExt;
 
-use super::convergence::{GroupState, get_group_state};
-use super::tickets::{resolve_sale, sum_spending};
-use super::{accusations, tickets};
-use crate::actions::membership::request_dissolution;
-use crate::world::{DeviceId, GroupIndex, World};
+use super::accusations;
+use super::tickets::{sum_issued_value, sum_sales};
+use crate::actions::stalls::export_statement;
+use crate::world::{GroupIndex, UserId, World};
 
 const ORACLE: &str = "settlement";
-const DISSOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub fn export_statement(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<String> {
-    Some(
-        world.call_group(device, "export_statement", group, |group| group.update(Engine::export_statement))?.ok()?.file,
-    )
+/// What the operator has collected.
+#[derive(Default)]
+struct Collection {
+    statements: Vec<VerifiedStatement>,
+    /// The stalls that the statements must account for, besides their own.
+    known_stalls: BTreeSet<GroupIndex>,
 }
 
-/// In most runs, the staff dissolve their stalls before the operator collects the statements.
-pub fn close_stalls(world: &mut World) {
-    if world.rng.random_bool(0.25) {
-        return;
-    }
-    let mut stalls = Vec::new();
-    for user in 0..world.users.len() {
-        let device = world.users[user].device;
-        for (group, status) in world.list_statuses(device) {
-            if world.groups[group].vendor.is_some()
-                && status.phase == Phase::Voting
-                && get_group_state(world, group) == GroupState::Running
-            {
-                request_dissolution(world, device, group);
-                stalls.push((device, group));
-            }
+impl Collection {
+    fn add_file(&mut self, world: &mut World, file: &str) {
+        match verify_proof_file(file.as_bytes(), None, &*world.verifier) {
+            Ok(Proof::Statement(statement)) => self.statements.push(*statement),
+            result => world.report_violation(ORACLE, format_args!("a statement does not verify: {:?}", result.err())),
         }
     }
-    let is_closed = |world: &World, device, group| {
-        world
-            .query_group(device, group, |group| group.get_status())
-            .is_some_and(|status| status.phase == Phase::Dissolved)
-    };
-    world
-        .wait_until(DISSOLUTION_TIMEOUT, |world| stalls.iter().all(|&(device, group)| is_closed(world, device, group)));
-}
 
-fn verify_statement(world: &mut World, file: &str) -> Option<VerifiedStatement> {
-    match verify_proof_file(file.as_bytes(), None, &*world.verifier) {
-        Ok(Proof::Statement(statement)) => Some(*statement),
-        result => {
-            world.report_violation(ORACLE, format_args!("an exported statement does not verify: {:?}", result.err()));
-            None
-        }
+    fn add_collection(&mut self, other: &Self) {
+        self.statements.extend_from_slice(&other.statements);
+        self.known_stalls.extend(&other.known_stalls);
     }
 }
 
-/// Settles the files of all users, of the staff alone, and of a random subset of the users.
+fn collect_files(world: &mut World, user: UserId) -> Collection {
+    let (device, mut collection) = (world.users[user].device, Collection::default());
+    let evidence = world.query_node(device, Node::list_ticket_evidence).and_then(Result::ok);
+    evidence.unwrap_or_default().values().for_each(|file| collection.add_file(world, file));
+    for (group, _) in world.list_statuses(device) {
+        let vendor = world.groups[group].vendor;
+        let Some(file) = vendor.and_then(|_| export_statement(world, device, group)) else { continue };
+        collection.add_file(world, &file);
+        let is_known = |&each: &GroupIndex| {
+            world.groups[each].vendor == vendor && world.groups[each].member_devices.contains(&device)
+        };
+        collection.known_stalls.extend((0..world.groups.len()).filter(is_known));
+    }
+    collection
+}
+
+/// Settles the saved statements with the files of all users, of the staff alone, and of a random subset of the users.
 pub fn check_settlements(world: &mut World) {
     if world.vendors.is_empty() {
         return;
     }
-    let mut statements_by_user = Vec::new();
-    for user in 0..world.users.len() {
-        let device = world.users[user].device;
-        let mut files = Vec::from_iter(
-            world.query_node(device, Node::list_ticket_evidence).and_then(Result::ok).unwrap_or_default().into_values(),
-        );
-        for (group, _) in world.list_statuses(device) {
-            if world.groups[group].vendor.is_some() {
-                files.extend(export_statement(world, device, group));
-            }
-        }
-        statements_by_user.push(Vec::from_iter(files.iter().filter_map(|file| verify_statement(world, file))));
-    }
-    let saved =
-        Vec::from_iter(world.history.saved_statements.clone().iter().filter_map(|file| verify_statement(world, file)));
-    let user_count = world.users.len();
+    let users = 0..world.users.len();
+    let collections = Vec::from_iter(users.clone().map(|user| collect_files(world, user)));
+    let mut saved = Collection::default();
+    world.history.saved_statements.clone().iter().for_each(|file| saved.add_file(world, file));
     let selections = [
-        Vec::from_iter(0..user_count),
-        Vec::from_iter((0..user_count).filter(|&user| world.users[user].vendor.is_some())),
-        Vec::from_iter((0..user_count).filter(|_| world.rng.random_bool(0.6))),
+        Vec::from_iter(users.clone()),
+        Vec::from_iter(users.clone().filter(|&user| world.users[user].vendor.is_some())),
+        Vec::from_iter(users.filter(|_| world.rng.random_bool(0.6))),
     ];
     for users in selections {
-        let statements =
-            Vec::from_iter(users.iter().flat_map(|&user| &statements_by_user[user]).chain(&saved).cloned());
+        let mut collection = Collection::default();
+        users.iter().map(|&user| &collections[user]).chain([&saved]).for_each(|each| collection.add_collection(each));
         world.trace(format_args!("settling the files of users {users:?}"));
-        check_settlement(world, statements);
+        check_collection(world, collection);
     }
 }
 
@@ -113,26 +95,29 @@ fn build_terms(world: &World) -> Terms {
     }
 }
 
-fn check_settlement(world: &mut World, statements: Vec<VerifiedStatement>) {
+fn check_collection(world: &mut World, Collection { statements, mut known_stalls }: Collection) {
     let mut log_lengths = BTreeMap::new();
     for statement in &statements {
         let group = world.groups.iter().position(|group| group.id == *statement.group()).expect("the group is known");
         let length = log_lengths.entry(group).or_insert(0);
         *length = statement.log().length().max(*length);
     }
-    let settlement = settle(statements, &build_terms(world));
+    known_stalls.extend(log_lengths.keys());
+    let settlement = settle(statements.clone(), &build_terms(world));
     let is_complete = settlement.is_complete();
-    world.trace(format_args!("  log lengths by group {log_lengths:?}, is_complete {is_complete}"));
+    world.trace(format_args!(
+        "  log lengths by stall {log_lengths:?}, known stalls {known_stalls:?}, is_complete {is_complete}"
+    ));
     check_honesty(world, &settlement);
-    if !is_complete {
-        return world.count("checked.settlement.exit_3");
-    }
     // A stall's file may hold final entries that no device has shown.
     if log_lengths.iter().any(|(&group, &length)| length > world.history.measure_shown_prefix(group)) {
         return world.count("checked.settlement.unshown_entries");
     }
-    world.count("checked.settlement.exact");
-    check_amounts(world, &settlement);
+    check_remainders(world, &statements, &known_stalls);
+    world.count(if is_complete { "checked.settlement.exact" } else { "checked.settlement.exit_3" });
+    if is_complete {
+        check_amounts(world, &settlement, &known_stalls);
+    }
 }
 
 /// These hold for any subset of the files.
@@ -154,15 +139,14 @@ fn check_honesty(world: &mut World, settlement: &Settlement) {
     }
 }
 
-fn check_amounts(world: &mut World, settlement: &Settlement) {
+fn compute_true_remainder(world: &World, user: UserId, stalls: &BTreeSet<GroupIndex>) -> i128 {
+    sum_issued_value(world, user) - sum_sales(world, |group, customer| customer == user && stalls.contains(&group))
+}
+
+fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<GroupIndex>) {
     let book = settlement.currencies.first().expect("tickets were issued");
     for vendor in 0..world.vendors.len() {
-        let entries =
-            world.history.iter_applied_transfers().filter(|(group, _)| world.groups[*group].vendor == Some(vendor));
-        let sales: i128 = entries
-            .filter_map(|(group, entry)| resolve_sale(&world.history, group, entry))
-            .map(|(_, amount)| amount)
-            .sum();
+        let sales = sum_sales(world, |group, _| world.groups[group].vendor == Some(vendor) && stalls.contains(&group));
         let key = world.vendors[vendor].get_key();
         let paid: i128 = book.payouts.iter().filter(|payout| payout.key == key).map(|payout| payout.amount).sum();
         if paid != sales {
@@ -173,18 +157,31 @@ fn check_amounts(world: &mut World, settlement: &Settlement) {
         }
     }
     for user in 0..world.users.len() {
-        let (key, own_tickets) = (world.users[user].key, &world.users[user].tickets);
-        let issued: i128 = own_tickets.iter().map(|(bearer, _)| i128::from(bearer.ticket.value)).sum();
-        let settled =
-            book.tickets.iter().filter(|ticket| own_tickets.iter().any(|(bearer, _)| bearer.ticket.key == ticket.key));
-        let balance: i128 = book.payouts.iter().filter(|payout| payout.key == key).map(|payout| payout.amount).sum();
-        let returned = balance + settled.map(|ticket| ticket.amounts.leftover).sum::<i128>();
-        let spent = sum_spending(world, user);
-        if spent + returned != issued {
-            let message = format!(
-                "user{user} has spent {spent} of {issued}, and settlement returns {returned} with exit status 0"
+        let is_own = |key| world.users[user].tickets.iter().any(|(bearer, _)| bearer.ticket.key == key);
+        let leftover: i128 =
+            book.tickets.iter().filter(|ticket| is_own(ticket.key)).map(|ticket| ticket.amounts.leftover).sum();
+        let expected = compute_true_remainder(world, user, stalls);
+        if leftover != expected {
+            world.report_violation(
+                ORACLE,
+                format_args!("user{user} has {expected} left, and gets {leftover} with exit status 0"),
             );
-            world.report_violation(tickets::ORACLE, message);
         }
+    }
+}
+
+fn check_remainders(world: &mut World, statements: &[VerifiedStatement], stalls: &BTreeSet<GroupIndex>) {
+    let customers = Vec::from_iter((0..world.users.len()).filter(|&user| !world.users[user].tickets.is_empty()));
+    let user = world.choose(customers).expect("tickets were issued");
+    let leftovers = world.users[user].tickets.iter().map(|(bearer, _)| {
+        let remainder = compute_remainder(statements.to_vec(), build_terms(world), &bearer.ticket).ok()?;
+        remainder.stale_sources.is_empty().then_some(i128::from(remainder.leftover))
+    });
+    let Some(reissued) = leftovers.sum::<Option<i128>>() else { return world.count("checked.reissue.refused") };
+    world.count("checked.reissue.exact");
+    let expected = compute_true_remainder(world, user, stalls);
+    if reissued != expected {
+        world
+            .report_violation(ORACLE, format_args!("user{user} has {expected} left, and {reissued} would be reissued"));
     }
 }

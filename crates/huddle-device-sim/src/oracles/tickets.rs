@@ -9,7 +9,7 @@ use crate::world::{GroupIndex, UserId, World};
 pub const ORACLE: &str = "tickets";
 
 /// Returns the customer of a sale or refund, and what the entry adds to the takings.
-pub fn resolve_sale(history: &History, group: GroupIndex, entry: &EntryView) -> Option<(UserId, i128)> {
+fn resolve_sale(history: &History, group: GroupIndex, entry: &EntryView) -> Option<(UserId, i128)> {
     let amount = i128::from(entry.amount?);
     let (sale, amount) = match entry.refunded_position {
         Some(position) => (history.entries.get(&(group, position))?, -amount),
@@ -19,19 +19,23 @@ pub fn resolve_sale(history: &History, group: GroupIndex, entry: &EntryView) -> 
     Some((submission.user, amount))
 }
 
-/// Returns the purchases of `user` less their refunds, as far as any device has shown them.
-pub fn sum_spending(world: &World, user: UserId) -> i128 {
+/// Returns the sales less their refunds that any device has shown, for the stalls and customers that satisfy `is_selected`.
+pub fn sum_sales(world: &World, is_selected: impl Fn(GroupIndex, UserId) -> bool) -> i128 {
     let entries = world.history.iter_applied_transfers().filter(|(group, _)| world.groups[*group].vendor.is_some());
-    let sales = entries.filter_map(|(group, entry)| resolve_sale(&world.history, group, entry));
-    sales.filter(|(customer, _)| *customer == user).map(|(_, amount)| amount).sum()
+    let sales = entries.filter_map(|(group, entry)| Some((group, resolve_sale(&world.history, group, entry)?)));
+    sales.filter(|&(group, (customer, _))| is_selected(group, customer)).map(|(_, (_, amount))| amount).sum()
+}
+
+pub fn sum_issued_value(world: &World, user: UserId) -> i128 {
+    world.users[user].tickets.iter().map(|(bearer, _)| i128::from(bearer.ticket.value)).sum()
 }
 
 pub fn check_held_value(world: &mut World) {
     for user in 0..world.users.len() {
-        let issued: i128 = world.users[user].tickets.iter().map(|(bearer, _)| i128::from(bearer.ticket.value)).sum();
+        let issued = sum_issued_value(world, user);
         let held_tickets = world.query_node(world.users[user].device, Node::list_tickets).unwrap_or_default();
         let spendable = i128::from(held_tickets.iter().map(HeldTicket::get_remaining_value).sum::<u64>());
-        let spent = sum_spending(world, user);
+        let spent = sum_sales(world, |_, customer| customer == user);
         if spent + spendable > issued {
             world.report_violation(
                 ORACLE,
