@@ -17,7 +17,7 @@ async fn leave_cancels_a_join_that_the_group_has_not_answered() {
     ann.process.kill().await.unwrap();
     let mut ben = network.start_phone("Ben").await;
     ben.run_text(&["join", &invite, "--no-wait"]).await;
-    assert_eq!(ben.run_text(&["leave"]).await.trim(), "Cancelled the join of \"Camp\".");
+    assert!(ben.run_text(&["leave"]).await.starts_with("Cancelled the join of \"Camp\"."));
     ben.run_text(&["delete"]).await;
     assert_eq!(count_group_files(&ben), 0);
 
@@ -25,7 +25,7 @@ async fn leave_cancels_a_join_that_the_group_has_not_answered() {
     ben.run_text(&["leave"]).await;
     ben.process.kill().await.unwrap();
     let (ann, ben) = (network.start_phone("Ann").await, network.start_phone("Ben").await);
-    assert_eq!(ben.run_json(&["status"]).await["phase"], "left");
+    assert_eq!(ben.run_json(&["status"]).await["phase"], "join_withdrawn");
     ann.run_json(&["deposit", "1"]).await;
     assert_eq!(ann.run_json(&["members"]).await.as_array().unwrap().len(), 1);
 

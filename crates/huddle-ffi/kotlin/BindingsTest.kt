@@ -197,7 +197,7 @@ private suspend fun testTimeoutsAndDeletion(network: Network) {
     val joiner = network.openHostedNode(1u)
     val join = joiner.joinGroup(group.createInvite(), "Ben")
     join.leaveGroup()
-    join.waitForPhase(listOf(Phase.LEFT))
+    join.waitForPhase(listOf(Phase.JOIN_WITHDRAWN))
     joiner.deleteGroup(join.getId())
     assertEquals(emptyList(), joiner.listGroups())
     assertEquals(false, join.watchChanges().use { it.waitForChange(timeoutMs = 10u) })

@@ -309,7 +309,7 @@ impl Group {
     /// Discards other members' entries if this node is no longer in the group, unless another member may need them.
     pub(crate) fn reclaim_space(&self) -> Result<()> {
         let state = self.read(|engine, now| Ok((engine.get_phase(), engine.may_hold_last_copy(now))));
-        if !matches!(state, Ok((Phase::Left | Phase::Expelled | Phase::Dissolved, false))) {
+        if !matches!(state, Ok((Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved, false))) {
             return Ok(());
         }
         self.0.reclamation_count.fetch_add(1, Ordering::SeqCst);

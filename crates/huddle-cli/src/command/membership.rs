@@ -193,7 +193,7 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
         while group.client.get_balance().await?.is_refreshing {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::Dissolved);
+        let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved);
         // Only a wake from `Asleep` starts a new proof of being current. Any other node keeps its phase out of range.
         let mut has_caught_up = group.status.phase == Phase::Asleep;
         let mut wait_ms = None;
@@ -225,6 +225,7 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
             return wait.report_pending(&group, &status, &status, text.to_owned());
         }
         Phase::Left => "Caught up. This device has left the group.",
+        Phase::JoinWithdrawn => "This device has cancelled its join. Run `huddle join` to join again.",
         Phase::Dissolved => "The group is dissolved; see `huddle statement`.",
         _ => "Awake and caught up.",
     };
@@ -234,9 +235,16 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
 pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     let status = group.client.leave().await?;
-    let is_cancelled = (group.status.phase, status.phase) == (Phase::Joining, Phase::Left);
-    let text = format!("{} \"{}\".", if is_cancelled { "Cancelled the join of" } else { "Left" }, status.settings.name);
-    wait.report_status(&group, |status| matches!(status.phase, Phase::Left | Phase::Dissolved), &text).await
+    let name = &status.settings.name;
+    let text = match status.phase {
+        Phase::JoinWithdrawn => format!(
+            "Cancelled the join of \"{name}\".\nIf this key has an account there from another device, it is still open: \
+             join again in range, and then leave."
+        ),
+        _ => format!("Left \"{name}\"."),
+    };
+    let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved);
+    wait.report_status(&group, has_ended, &text).await
 }
 
 /// Delete this device's files of a group that it has left or is leaving, or that is an archive, or has ended, halted or failed to open
@@ -266,7 +274,13 @@ impl DeleteCommand {
         let status = context.connect_group().await?.status;
         let has_stopped = matches!(
             status.phase,
-            Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved | Phase::Halted | Phase::Archived
+            Phase::Leaving
+                | Phase::Left
+                | Phase::JoinWithdrawn
+                | Phase::Expelled
+                | Phase::Dissolved
+                | Phase::Halted
+                | Phase::Archived
         );
         if context.group.is_none() && self.discard_records && has_stopped {
             let list = context.connect_node()?.list_groups().await?;

@@ -28,7 +28,10 @@ impl Engine {
 
     /// Returns what this node is doing. Cheaper than [`get_status`](Self::get_status).
     pub fn get_phase(&self) -> Phase {
-        self.lifecycle.phase
+        match self.lifecycle.phase {
+            Phase::Left if self.is_cancelled_join() => Phase::JoinWithdrawn,
+            phase => phase,
+        }
     }
 
     /// Returns a summary of this node and its group.

@@ -382,7 +382,6 @@ fn last_membership_request_prevails_and_payments_keep_their_results_after_any_re
 
 /// Bug 151.
 #[test]
-#[should_panic(expected = "JoinWithdrawn")]
 fn leave_on_a_device_with_only_the_key_does_not_report_the_open_account_as_left() {
     let mut scenario = Scenario::with_member();
     scenario.wipe_store(false);

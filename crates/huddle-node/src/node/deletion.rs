@@ -26,7 +26,10 @@ impl Node {
         let is_deletable = group.read(|engine, _| {
             Ok(match engine.get_phase() {
                 Phase::Halted => !engine.is_member_awaiting_storage(),
-                phase => matches!(phase, Phase::Leaving | Phase::Left | Phase::Expelled | Phase::Dissolved),
+                phase => matches!(
+                    phase,
+                    Phase::Leaving | Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved
+                ),
             })
         });
         if matches!(is_deletable, Ok(false)) {
