@@ -123,6 +123,7 @@ async fn tickets_of_every_release_pay_at_a_new_stall_and_settle_with_the_archive
         ada.run_json(&["buy", &create_stall_code(&tia).await, "9"]).await;
         assert_eq!(list_remaining_values(&ada).await.iter().sum::<u64>(), value_before - 900, "{release}");
         tia.wait_for_selected_balance(900).await;
+        tia.run_json(&["dissolve"]).await;
         fixture.run_json("statement --data-dir Tia --output statements/new.json").await;
         assert_eq!(get_payout(&fixture.settle_statements().await, "Tia"), 1600 + 900, "{release}");
     }
@@ -157,6 +158,7 @@ async fn vendor_continues_after_its_archived_stalls_with_their_blocks_and_taking
         assert_ne!(thief.run_command(&["buy", &code, "1", "--timeout", "10"]).await.exit_code, 0);
         sam.wait_for_selected_balance(3200 + 2500).await;
 
+        sam.run_json(&["dissolve"]).await;
         fixture.run_json("statement --data-dir Sam --output market/statements/new.json").await;
         let settlement = fixture.settle_market().await;
         assert_eq!(["Tacos", "Beer"].map(|name| get_payout(&settlement, name)), [2500 + 3200 + 2500, 500]);

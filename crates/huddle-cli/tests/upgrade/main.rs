@@ -53,9 +53,13 @@ impl Fixture {
         self.run_command(&format!("{line} --json")).await.expect_json(0)
     }
 
+    /// Release 0.4.1 recorded no block, so this first records the one that its stall has entered.
     async fn settle_market(&self) -> Value {
+        let blocked_ticket = self.find_cell("market/tickets.csv", 2, "huddle-ticket:");
+        self.run_json(&format!("issuer block {blocked_ticket} --key market/issuer.key --decisions decisions.csv"))
+            .await;
         let issuer = self.read_text("market/issuer.txt");
-        let lists = "--tickets market/tickets.csv --vendors market/vendors.csv";
+        let lists = "--tickets market/tickets.csv --vendors market/vendors.csv --decisions decisions.csv";
         self.run_json(&format!("settle market/statements --issuer {issuer} {lists}")).await
     }
 
@@ -106,7 +110,19 @@ async fn files_verify_and_settle_as_they_did() {
         assert_extends(&fixture.settle_statements().await, &fixture.read_json("settlement/settlement.json"), release);
     }
     let fixture = Fixture::unpack(&["v4.1"]).await;
-    assert_extends(&fixture.settle_market().await, &fixture.read_json("market/settlement/settlement.json"), "market");
+    let mut settlement = fixture.settle_market().await;
+    // Release 0.4.1 listed the reserved value of the blocked ticket as its leftover: bug 804.
+    let book = &mut settlement["currencies"][0];
+    let index = book["tickets"].as_array().unwrap().iter().position(|ticket| ticket["hold"] == "blocked").unwrap();
+    let held_value = book["tickets"][index]["amounts"]["reserved"].as_i64().unwrap();
+    assert!(held_value > 0);
+    for path in ["/totals/tickets".to_owned(), format!("/tickets/{index}/amounts")] {
+        let amounts = book.pointer_mut(&path).unwrap();
+        for (name, change) in [("reserved", -held_value), ("leftover", held_value)] {
+            amounts[name] = (amounts[name].as_i64().unwrap() + change).into();
+        }
+    }
+    assert_extends(&settlement, &fixture.read_json("market/settlement/settlement.json"), "market");
 }
 
 #[tokio::test]

@@ -57,8 +57,8 @@ impl Engine {
         let mut statement = self.build_statement(&self.store.list_archived_accounts()?)?;
         // Former staff that has returned as a customer signs too.
         if let Some(seed) = self.store.get_row(&VENDOR_SEED, &())? {
-            statement =
-                statement.sign_known_stalls(self.get_known_stalls(), self.get_wall_time_ms(), &seed.to_secret_key());
+            let exported_at_ms = self.wall_clock.get_unix_time_ms(self.now);
+            statement = statement.sign_known_stalls(self.get_known_stalls(), exported_at_ms, &seed.to_secret_key());
         }
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
         let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
