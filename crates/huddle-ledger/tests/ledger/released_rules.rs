@@ -7,7 +7,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use flate2::read::GzDecoder;
-use huddle_ledger::Ledger;
+use huddle_ledger::{Ledger, Snapshot};
 use huddle_types::{
     AccountId, DirectVerifier, Event, EventBody, Genesis, Hash, OrderingState, SecretKey, Signature, codec,
 };
@@ -27,7 +27,7 @@ pub struct ReplayResult {
     log_root: Option<Hash>,
     /// The first bytes of the snapshot hash of each checkpoint.
     snapshot_hashes: Vec<[u8; 8]>,
-    /// Covers each checkpoint and certificate, and the block in which it appeared.
+    /// Covers each checkpoint and certificate, the block in which it appeared, and whether its snapshot passes the audit.
     outcome_hash: Option<Hash>,
 }
 
@@ -57,9 +57,13 @@ pub fn replay_inputs(genesis: &Genesis, inputs: &[StoredInput]) -> ReplayResult 
             }
             StoredInput::BlockEnd(ordering) => {
                 let outcome = ledger.finish_block(ordering);
+                let is_restorable = outcome.snapshot.as_ref().map(|Snapshot { checkpoint, bytes }| {
+                    Ledger::from_snapshot(genesis.clone(), checkpoint, bytes, Arc::new(DirectVerifier)).is_ok()
+                });
                 let checkpoint = outcome.snapshot.map(|snapshot| snapshot.checkpoint);
                 result.snapshot_hashes.extend(checkpoint.iter().map(|each| each.snapshot_hash.truncate::<8>()));
-                let fields = (result.outcome_hash, checkpoint, outcome.certificate, outcome.extended_certificate);
+                let certificates = [outcome.certificate, outcome.extended_certificate];
+                let fields = (result.outcome_hash, checkpoint, is_restorable, certificates);
                 result.outcome_hash = Some(Hash::compute("huddle/test-outcome", &fields));
             }
         }
@@ -75,5 +79,5 @@ fn histories_of_older_groups_replay_as_in_release_0_4_1() {
     let is_changed = |history: &&History| replay_inputs(&history.genesis, &history.inputs) != history.expected;
     let changed_names = Vec::from_iter(histories.iter().filter(is_changed).map(|history| &history.name));
     assert!(changed_names.is_empty(), "gate the changed rule on Genesis::is_v5(); it alters {changed_names:#?}");
-    assert_eq!(histories.len(), 307);
+    assert_eq!(histories.len(), 327);
 }
