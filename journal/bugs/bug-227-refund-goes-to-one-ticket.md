@@ -13,3 +13,8 @@
   No order of the draws helps with two, or if the balance paid a part: `each_ticket_gets_back_what_it_paid_if_both_had_paid_before` is expected to fail.
 - **Missed at first.** A purchase that the balance paid in part needs a new range too, as a reviewing tester, a model, found:
   `refund_returns_to_the_balance_what_the_balance_paid`.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `each_ticket_gets_back_what_it_paid_whichever_had_paid_before`. Refunds in old logs stay as they were.

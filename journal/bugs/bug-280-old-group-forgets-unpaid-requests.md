@@ -1,6 +1,6 @@
 # Bug 280: a group of 0.1.0 forgets a payee's unpaid requests
 
-- **Found by** the operator tester, a model. **Still open for an archived payee.**
+- **Found by** the operator tester, a model.
 - **Symptom.** In a kitty that 0.1.0 founded, a member split 90.00 among three and left. The two unpaid shares of 30.00 were in no statement or settlement.
 - **Cause.** The ledger rules of version 2 delete the requests of an account that closes or is archived. An old log must replay unchanged, so the rule stays.
 - **Fix.** In such a group, `leave` is refused while the account has an open or pending request. A pending withdrawal suffices, so a payee can still leave and
@@ -27,3 +27,8 @@ Found by the tester of the second fixes, a model. No further fix was tried.
 
 The exception for a stalled group uses a local timeout. So a payee that is 3 s out of range, or on a link with 1.5 s of delay, can `split` and `leave`, and the split is
 forgotten, as in 0.4.0. This case has no test.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `request_stays_on_the_statement_after_its_payee_or_debtor_leaves` and `request_stays_open_after_its_payee_is_archived_except_in_version_2`. A request that an old ledger had already dropped remains only in its log.

@@ -14,3 +14,8 @@
 - **Not chosen.** A signature over the code would be refused by the released decoders, and make the QR code larger.
 - **Still open.** The genesis record of a stall of 0.3.0 or earlier commits to no key and cannot change:
   `code_of_an_older_stall_with_an_altered_group_key_is_not_verified` is expected to fail. Altered addresses only make a purchase lapse, as jamming does.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `code_of_an_older_stall_with_an_altered_group_key_is_refused`.

@@ -20,3 +20,8 @@
 - **Rejected.** Postponing the leave until the till returns would keep a leaver for good if the till is lost.
 - **Cost.** A till that left and joins again as staff takes the sole vote back too.
 - **Tests.** `till_regains_the_sole_vote_after_an_absence_during_a_leave` and `sole_vote_returns_to_the_till_only_if_the_till_asks_and_the_voter_yields`.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `stall_returns_to_one_voter_after_a_leave_from_version_4_on`.

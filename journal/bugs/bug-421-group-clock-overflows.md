@@ -12,3 +12,8 @@
   so by jumps decades ahead, needs `huddle stall reopen`. A node cannot tell such a jump from the correction of a clock that was behind, which must date later payments:
   `purchases_apply_after_repeated_jumps_of_the_clock_of_the_till_into_the_future` is expected to fail.
 - **Tests.** `clock.rs` in huddle-ledger, and `purchases_apply_after_repeated_resets_of_the_clocks_of_the_staff`. For version 3, `older_stalls.rs` in huddle-engine.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `purchases_apply_after_repeated_jumps_of_the_clock_of_the_till_into_the_future`.

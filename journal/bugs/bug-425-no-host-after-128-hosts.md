@@ -15,3 +15,8 @@ No node can help there: only a host appoints, and the ledger refuses that at the
 
 `a_successor_is_appointed_after_any_number_of_hosts_have_left`.
 `a_version_3_group_appoints_a_successor_after_any_number_of_hosts_have_left` is expected to fail.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `a_successor_is_appointed_after_any_number_of_hosts_have_left_from_version_4_on`.

@@ -9,3 +9,8 @@
   refusing every leave while a voter is absent would keep the members of a large roster for good.
   `version_3_group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves` is expected to fail.
 - **Test.** `simultaneous_leaves_do_not_leave_an_absent_voter_in_the_quorum`.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `group_with_raised_min_voters_keeps_its_quorum_through_simultaneous_leaves`.

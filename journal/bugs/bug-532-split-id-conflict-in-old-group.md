@@ -6,3 +6,8 @@
 - **Limit.** The mark is lost with the store. In such a group the repetition then gets the earlier split's result.
 - **Test.** `split_among_all_conflicts_with_the_id_of_a_new_split_among_some`.
 - **Still open.** `split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore` shows the limit, and is expected to fail.
+
+## Closed in 0.5.0
+
+Older groups are [archives](../archives.md) and execute nothing new, so the workarounds and expected failures above are gone.
+See `split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore`.
