@@ -127,8 +127,7 @@ enum Command {
     Delete(membership::DeleteCommand),
     /// Confirm that a data directory from an earlier release is the latest copy, and not a backup
     ///
-    /// Tickets from release 0.1 need this once, and so does a group whose status asks for it. Confirming a backup can
-    /// reverse final payments and spend a ticket twice.
+    /// Tickets from release 0.1 need this once. Confirming a backup can spend a ticket twice.
     #[command(after_help = "Example:\n  huddle confirm-upgrade")]
     ConfirmUpgrade,
     /// Confirm that no other device has replaced this one, when a group's status asks for it
