@@ -55,10 +55,6 @@ pub enum Error {
     )]
     PurchasePending(huddle_types::GroupId),
     #[error(
-        "the node cannot tell whether {0} joined or left before or after the split was requested, so nobody was asked to pay; submit it with a new id to split among the present members, or list the participants"
-    )]
-    AmbiguousParticipants(String),
-    #[error(
         "this device's tickets are from release 0.1 and may be a backup's; run `huddle confirm-upgrade` if they are not, or have the issuer replace them"
     )]
     TicketUnconfirmed,
@@ -120,19 +116,28 @@ impl Error {
             Self::UnknownAccount(_)
                 | Self::PositionOutOfRange { .. }
                 | Self::PermissionDenied { role: "host" }
-                | Self::Refused(PrepareError::Rejected(Rejection::UnknownRequest))
+                | Self::Refused(PrepareError::Rejected(Rejection::UnknownRequest | Rejection::AmbiguousParticipants))
         ) || self.is_shortfall()
     }
 
     /// Returns whether the tickets cannot cover what the balance lacks. A refund or any other credit may change that.
     pub(crate) fn is_shortfall(&self) -> bool {
-        use Rejection::{DrawLimitExceeded, DrawOverlap, TicketBlocked, TicketUsed};
+        use Rejection::{
+            DrawLimitExceeded, DrawOverlap, TicketBlocked, TicketRestricted, TicketUsed, TicketVisitLimit,
+        };
         matches!(
             self,
             Self::TicketUnconfirmed
                 | Self::Refused(
                     PrepareError::TicketExhausted { .. }
-                        | PrepareError::Rejected(DrawLimitExceeded | DrawOverlap | TicketBlocked | TicketUsed)
+                        | PrepareError::Rejected(
+                            DrawLimitExceeded
+                                | DrawOverlap
+                                | TicketBlocked
+                                | TicketRestricted
+                                | TicketUsed
+                                | TicketVisitLimit
+                        )
                 )
         )
     }
@@ -174,7 +179,6 @@ impl Error {
             Self::NotMember => ("not_member", ErrorClass::Conflict),
             Self::LeavePending => ("leave_pending", ErrorClass::Retryable),
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
-            Self::AmbiguousParticipants(_) => ("ambiguous_participants", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),

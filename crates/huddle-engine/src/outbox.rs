@@ -12,6 +12,7 @@
 //! ```
 
 mod client_request;
+mod intent;
 mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use huddle_types::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client_request::ClientRequest;
+pub(crate) use self::intent::Intent;
 use self::withdrawals::{Withdrawal, Withdrawals};
 use crate::{Request, SubmissionId};
 
@@ -100,6 +102,7 @@ struct Submission {
     client: Option<ClientRequest>,
     state: State,
     expiry: Option<Expiry>,
+    intent: Intent,
 }
 
 impl Submission {
@@ -145,7 +148,8 @@ impl Outbox {
         let mut outbox = Self { withdrawals: Withdrawals::load(store)?, ..Self::default() };
         for (index, row) in store.read_rows(&ARCHIVED_SUBMISSIONS, .., Direction::Ascending, usize::MAX)? {
             let state = row.1.map_or(State::Queued, |assignment| State::Signed { assignment, refusal: None });
-            outbox.insert_submission(index, Submission { client: row.0, state, expiry: None });
+            outbox
+                .insert_submission(index, Submission { client: row.0, state, expiry: None, intent: Intent::default() });
         }
         for (index, submission) in store.read_rows(&SUBMISSIONS, .., Direction::Ascending, usize::MAX)? {
             outbox.insert_submission(index, submission);
@@ -158,8 +162,12 @@ impl Outbox {
 
     /// Adds a submission that has no nonce yet.
     pub fn push_submission(&mut self, client: Option<ClientRequest>) -> SubmissionIndex {
+        self.push_with_intent(client, Intent::default())
+    }
+
+    pub fn push_with_intent(&mut self, client: Option<ClientRequest>, intent: Intent) -> SubmissionIndex {
         let index = self.next_index;
-        self.insert_submission(index, Submission { client, state: State::Queued, expiry: None });
+        self.insert_submission(index, Submission { client, state: State::Queued, expiry: None, intent });
         index
     }
 
@@ -205,11 +213,15 @@ impl Outbox {
 
     fn assign_entry(&mut self, index: SubmissionIndex, head: ChainHead, tag: EntryTag, operation: Operation) {
         let previous = self.iter_assignments(head.nonce).next_back().map_or(head, Assignment::compute_head);
-        let Some(Submission { client, state, expiry }) = self.take_submission(index) else { return };
+        let Some(Submission { client, state, expiry, intent }) = self.take_submission(index) else { return };
+        let operation = intent.narrow_operation(operation);
         let refusal = if let Operation::Void { reason } = operation { Some(reason) } else { None };
         assert!(matches!(state, State::Queued) || refusal.is_some(), "submission {index} may only be voided");
         let state = State::Signed { assignment: Assignment { previous, tag, operation }, refusal };
-        self.insert_submission(index, Submission { client, state, expiry: expiry.filter(|_| refusal.is_none()) });
+        self.insert_submission(
+            index,
+            Submission { client, state, expiry: expiry.filter(|_| refusal.is_none()), intent },
+        );
         self.assignment_count += 1;
     }
 
@@ -220,11 +232,11 @@ impl Outbox {
 
     /// Takes the nonce from a request, or drops an entry that has none.
     fn revoke_nonce(&mut self, index: SubmissionIndex) {
-        if let Some(Submission { client: client @ Some(_), state: State::Signed { refusal, .. }, expiry }) =
+        if let Some(Submission { client: client @ Some(_), state: State::Signed { refusal, .. }, expiry, intent }) =
             self.take_submission(index)
         {
             let state = refusal.map_or(State::Queued, State::Refused);
-            self.insert_submission(index, Submission { client, state, expiry });
+            self.insert_submission(index, Submission { client, state, expiry, intent });
         }
     }
 
@@ -430,16 +442,27 @@ impl Outbox {
         let previous = self.iter_assignments(first_nonce).next()?.previous;
         let earlier = self.iter_operations(final_nonce).take((first_nonce - final_nonce) as usize);
         let spent_before = earlier.map(Operation::get_debit).fold(final_spent, Amount::saturating_add);
-        let mut byte_count = 0;
-        let run =
-            self.iter_assignments(first_nonce).take(Payload::MAX_ENTRIES).enumerate().take_while(|&(index, entry)| {
-                byte_count += codec::get_encoded_size(&(entry.tag, &entry.operation));
-                index == 0 || byte_count <= max_bytes
-            });
-        let (mut tags, operations): (Vec<_>, _) = run.map(|(_, entry)| (entry.tag, entry.operation.clone())).unzip();
-        while tags.pop_if(|tag| *tag == EntryTag::NONE).is_some() {}
-        let previous_digest = Some(previous.digest);
-        Some(Entries { tags, previous_digest, ..Entries::new(previous.nonce, spent_before, operations) })
+        let (mut entries, mut byte_count) = (Entries::new(previous.nonce, spent_before, Vec::new()), 0);
+        let submissions = self.by_nonce.range(first_nonce..).map(|(_, index)| &self.submissions[index]);
+        for (offset, submission) in (0..=u8::MAX).zip(submissions).take(Payload::MAX_ENTRIES) {
+            let Assignment { tag, operation, .. } = submission.get_assignment()?;
+            let conditions = submission.intent.get_conditions(operation).iter().map(|&condition| (offset, condition));
+            byte_count += codec::get_encoded_size(&(tag, operation));
+            byte_count += conditions.clone().map(|condition| codec::get_encoded_size(&condition)).sum::<usize>();
+            if offset > 0 && byte_count > max_bytes {
+                break;
+            }
+            entries.spent_total = entries.spent_total.saturating_add(operation.get_debit());
+            entries.operations.push(operation.clone());
+            entries.tags.push(*tag);
+            entries.conditions.extend(conditions);
+        }
+        while entries.tags.pop_if(|tag| *tag == EntryTag::NONE).is_some() {}
+        Some(Entries { previous_digest: Some(previous.digest), ..entries })
+    }
+
+    pub fn get_intent(&self, index: SubmissionIndex) -> Option<&Intent> {
+        self.submissions.get(&index).map(|submission| &submission.intent)
     }
 
     pub fn find_request(&self, id: &SubmissionId) -> Option<&ClientRequest> {

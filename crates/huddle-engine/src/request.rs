@@ -137,7 +137,8 @@ pub enum Request {
         #[serde(default)]
         reference: String,
     },
-    /// From a host, ends the group. From another voter, counts toward a quorum that ends it.
+    /// From a host, ends the group. From an account that its node does not know to be a host now, it is a vote, which
+    /// counts toward a quorum that ends it.
     Dissolve {},
     /// Pays a stall from the balance and then from tickets, or lapses. Of the purchases that are pending together in one
     /// group, at most one is applied.
@@ -158,8 +159,8 @@ pub enum Request {
         #[serde(default)]
         timeout_s: Option<u32>,
     },
-    /// A split in equal shares among every open account, including archived ones. It fails as `ambiguous_participants`
-    /// if, before it is signed, the node learns of a join or leave that it had not seen when this request arrived.
+    /// A split in equal shares among this account and every open one that is no customer, including archived ones. It is
+    /// rejected as `ambiguous_participants` if those accounts differ at execution from the ones that the node knows now.
     SplitAmongAll {
         /// The expense. Leftover minor units go to the accounts that joined first.
         total: u64,
@@ -172,6 +173,19 @@ pub enum Request {
 impl Request {
     /// After how many seconds a payment from a ticket lapses, unless it says otherwise.
     pub const DEFAULT_PURCHASE_TIMEOUT_S: u32 = 60;
+
+    /// Returns the keys of the accounts that the request names.
+    pub(crate) fn list_account_keys(&self) -> Vec<PublicKey> {
+        match self {
+            Self::Transfer { payee: key, .. }
+            | Self::Purchase { payee: key, .. }
+            | Self::Deposit { account: key, .. }
+            | Self::AppointHost { account: key }
+            | Self::RequestPayment { payer: key, .. } => vec![*key],
+            Self::Split { participants, .. } => participants.iter().map(|participant| participant.account).collect(),
+            _ => Vec::new(),
+        }
+    }
 
     /// Returns a purchase as the transfer that it makes, and any other request unchanged.
     pub fn into_plain_form(self) -> Self {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use huddle_store::Table;
 use huddle_types::{
-    CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Nonce, Position, PublicKey, RosterPin, VoterId,
+    CertificateConflict, EventRef, ForkProof, GroupKey, Join, KeySeed, Position, PublicKey, RosterPin, VoterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +17,7 @@ pub(crate) const SIGNER: Table<(), Signer> = Table::new("engine.signer");
 pub(crate) const OUTCOMES: Table<String, Outcome> = Table::new("engine.outcomes");
 /// The positions of this account's entries whose submissions were lost with a store, by [`huddle_types::EntryTag`].
 pub(crate) const UNCLAIMED_ENTRIES: Table<[u8; 6], Position> = Table::new("engine.unclaimed_entries");
-/// By submission id, the wall-clock time in milliseconds and the log length when a split arrived. Up to release 0.3.0
-/// only a [`Request::SplitAmongAll`] got a row. The time is not read.
-pub(crate) const SPLIT_TIMES: Table<String, (u64, Position)> = Table::new("engine.split_times");
-/// By submission id, the joins in the live events when a split among all arrived, each with its nonce.
-pub(crate) const SPLIT_PENDING_JOINS: Table<String, Vec<(Nonce, Join)>> = Table::new("engine.split_pending_joins");
-/// By submission id, the [`crate::SubmissionView::failure_message`] of a failure that has one.
+/// By submission id, the [`crate::SubmissionView::failure_message`] of a failure before version 5 that has one.
 pub(crate) const FAILURE_MESSAGES: Table<String, String> = Table::new("engine.failure_messages");
 /// By accused key.
 pub(crate) const FORK_PROOFS: Table<PublicKey, ForkProof> = Table::new("engine.fork_proofs");

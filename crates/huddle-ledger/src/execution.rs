@@ -169,11 +169,13 @@ impl Ledger {
             let Account { key, next_nonce, spent_total, .. } = &self.state.accounts[&sender];
             let spent_total = spent_total.saturating_add(operation.get_debit());
             let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
-            let result = (self.check_operation(sender, operation))
-                .and(ensure(is_authorized, Rejection::SpentTotalExceeded))
-                .and_then(|()| {
-                    entries.iter_conditions(*next_nonce).try_for_each(|each| self.check_condition(key, each))
-                });
+            let result = match self.check_operation(sender, operation) {
+                // `LogRecord::get_involved_accounts` relies on these taking precedence.
+                result @ Err(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment) => result,
+                result => (entries.iter_conditions(*next_nonce).try_for_each(|each| self.check_condition(key, each)))
+                    .and(result)
+                    .and(ensure(is_authorized, Rejection::SpentTotalExceeded)),
+            };
             self.append_entry(sender, tag, operation.clone(), result.err());
             if result.is_ok() {
                 self.apply_operation(sender, operation, evidence);

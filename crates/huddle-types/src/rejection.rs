@@ -85,7 +85,7 @@ pub enum Rejection {
     TakingsLocked,
     /// the purchase did not reach the stall in time, and nothing was paid
     Lapsed,
-    /// this price code was paid earlier, and was not paid again; ask the vendor for a new one
+    /// this price code was paid earlier, and was not paid again; if the history does not show it, ask for a new code
     PriceCodePaid,
     /// an earlier purchase with this amount and reference was applied meanwhile; submit a new id to pay twice
     AlreadyPaid,

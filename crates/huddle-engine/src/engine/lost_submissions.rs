@@ -11,7 +11,7 @@ use huddle_types::{EntryRecord, EntryTag, LogRecord, Position, Price, Rejection}
 
 use super::Engine;
 use crate::outbox::{ChainHead, ClientRequest, SubmissionIndex, is_outdated_attempt};
-use crate::tables::{SPLIT_PENDING_JOINS, SPLIT_TIMES, UNCLAIMED_ENTRIES};
+use crate::tables::UNCLAIMED_ENTRIES;
 use crate::{Error, HeldTicket, Request, Result, SubmissionId, SubmissionState};
 
 /// The number of bytes of the Merkle root in [`crate::Status::new_id_prefix`].
@@ -160,27 +160,9 @@ impl Engine {
         }
     }
 
-    /// Stores what this node knows on the arrival of `client`, if it is a split. A listed one from before an upgrade gets no row.
-    fn record_split_time(&mut self, client: &ClientRequest) -> StoreResult<()> {
-        let is_new_list = matches!(client.request, Request::Split { .. }) && self.commits.queued.contains(&client.id);
-        if (is_new_list || matches!(client.request, Request::SplitAmongAll { .. }))
-            && self.store.get_row(&SPLIT_TIMES, &client.id.to_string())?.is_none()
-        {
-            let row = (self.get_wall_time_ms(), self.ledger.log().length());
-            self.store.put_row(&SPLIT_TIMES, &client.id.to_string(), &row);
-            let joins = Vec::from_iter(self.iter_carried_joins().map(|(_, nonce, join)| (nonce, join.clone())));
-            if !joins.is_empty() && !is_new_list {
-                self.store.put_row(&SPLIT_PENDING_JOINS, &client.id.to_string(), &joins);
-            }
-        }
-        Ok(())
-    }
-
-    /// Completes submission `index` and returns true if a lost store executed its request. The first call for a split
-    /// among all, on its arrival, fixes its participants.
+    /// Completes submission `index` and returns true if a lost store executed its request.
     pub(super) fn claim_entry(&mut self, index: SubmissionIndex) -> StoreResult<bool> {
         let Some(client) = self.outbox.get_request(index).cloned() else { return Ok(false) };
-        self.record_split_time(&client)?;
         let Some((position, entry)) = self.find_unclaimed_entry(&client)? else { return Ok(false) };
         self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
         self.outbox.remove_submission(index);

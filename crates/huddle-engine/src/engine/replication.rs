@@ -63,10 +63,6 @@ impl Engine {
         self.find_log_gap().is_some() && self.replication.is_restoring_log(&self.build_replication_context())
     }
 
-    pub(super) fn is_backfill_stalled(&self) -> bool {
-        self.replication.is_backfill_stalled(self.catch_up.get_statistics().failed_backfill_count)
-    }
-
     pub(super) fn build_replication_context(&self) -> Context<'_> {
         build_context!(self)
     }

@@ -1,5 +1,7 @@
 //! Translates between clients' requests and the ledger's operations.
 
+use std::borrow::Cow;
+
 use huddle_ledger::PrepareError;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
@@ -8,6 +10,7 @@ use huddle_types::{
 };
 
 use super::Engine;
+use crate::outbox::Intent;
 use crate::{Error, Participant, Request, Result, SubmissionView};
 
 /// Leaves time to reach the voters and to order the purchase.
@@ -17,8 +20,6 @@ const MIN_PURCHASE_TIMEOUT_S: u32 = 5;
 pub(super) enum Unprepared {
     /// These accounts must be revived first.
     Archived(Vec<AccountId>),
-    /// The states of these archived accounts must be fetched first.
-    Unfetched(Vec<AccountId>),
     /// The refunded payment at this position is missing, or has no proof in a checkpoint yet.
     Unproven(Position),
     /// The amount depends on the result of an earlier refund, or the signed total on that of an earlier deposit.
@@ -151,6 +152,20 @@ impl Engine {
         }
     }
 
+    /// Returns what the new `request` means now. The user selected some of its accounts by `names`.
+    pub(super) fn build_intent(&self, request: &Request, names: &[String]) -> Result<Intent> {
+        let mut intent = Intent::new(request, &self.ledger, &self.key, || self.list_joining_members());
+        if !names.is_empty() {
+            let (keys, mut accounts) = (request.list_account_keys(), Vec::new());
+            for id in keys.iter().filter_map(|key| self.ledger.find_account_id(key)) {
+                accounts.extend(self.find_account_state(id)?.map(Cow::into_owned));
+            }
+            let result = names.iter().try_for_each(|name| intent.require_name(name, &accounts));
+            result.map_err(|error| if accounts.len() < keys.len() { Error::NotCaughtUp } else { error })?;
+        }
+        Ok(intent)
+    }
+
     /// Builds the operation of `request`, to follow all assigned ones.
     pub(super) fn prepare_operation(&self, request: &Request) -> Result<Operation, Unprepared> {
         Ok(match request {
@@ -190,7 +205,7 @@ impl Engine {
                 self.prepare_split(*total, participants, parse_memo(reference)?)?
             }
             Request::SplitAmongAll { total, reference } => {
-                self.prepare_split(*total, &self.list_open_participants()?, parse_memo(reference)?)?
+                self.prepare_split_among_all(*total, parse_memo(reference)?)?
             }
             Request::PayRequest { position } => {
                 Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)

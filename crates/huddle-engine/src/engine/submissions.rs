@@ -12,7 +12,7 @@ use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Operation, Position, 
 
 use super::Engine;
 use super::requests::Unprepared;
-use crate::outbox::{ChainHead, ClientRequest};
+use crate::outbox::{ChainHead, ClientRequest, Intent};
 use crate::tables::{FAILURE_MESSAGES, OUTCOMES, Outcome};
 use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionState, SubmissionView};
 
@@ -31,6 +31,18 @@ impl Engine {
     /// Like [`submit`](Self::submit), but does not wait for the sync, which all queued submissions share. The client must
     /// get no answer before [`get_acknowledgement`](Self::get_acknowledgement) has one.
     pub fn queue_submission(&mut self, now: Instant, id: SubmissionId, request: Request) -> Result<()> {
+        self.queue_submission_by_name(now, id, request, &[])
+    }
+
+    /// Like [`queue_submission`](Self::queue_submission), for a `request` whose accounts the user selected by `names`. The
+    /// group rejects it as `ambiguous_account` unless each name is still that account's alone when it executes.
+    pub fn queue_submission_by_name(
+        &mut self,
+        now: Instant,
+        id: SubmissionId,
+        request: Request,
+        names: &[String],
+    ) -> Result<()> {
         self.begin_call(now);
         if self.find_repeated_submission(&id, &request)?.is_some() {
             return Ok(());
@@ -38,11 +50,13 @@ impl Engine {
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_archive()?;
         self.check_not_halted()?;
+        let mut intent = Intent::default();
         if self.find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
+            intent = self.build_intent(&client.request, names)?;
         }
         let applied_purchase = self.find_unreported_purchase(&client.request).cloned();
-        let index = self.outbox.push_submission(Some(client));
+        let index = self.outbox.push_with_intent(Some(client), intent);
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
         self.start_expiry(index);
         self.commits.queued.insert(id);

@@ -303,7 +303,6 @@ fn payment_of_a_former_host_follows_its_fallback_invite() {
 }
 
 #[test]
-#[should_panic(expected = "bug 729")]
 fn pending_dissolve_vote_stays_a_vote_if_its_member_becomes_a_host() {
     let mut network = Network::form_group(4);
     network.devices[3].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();

@@ -7,6 +7,7 @@ mod devices;
 mod fixture;
 mod gaps;
 mod handover;
+mod intent;
 mod lag;
 mod last_copy;
 mod leaving;

@@ -19,7 +19,7 @@ use huddle_ledger::testing::{FOUNDER, derive_key, issue_ticket};
 use huddle_ledger::{DrawIndex, Proof, verify_proof_file};
 use huddle_settlement::{Terms, settle};
 use huddle_store::MemoryDisk;
-use huddle_types::{Admission, DirectVerifier, GroupId, PublicKey};
+use huddle_types::{Admission, BearerTicket, DirectVerifier, GroupId, KeySeed, PublicKey};
 
 use crate::network::{Disk, Network};
 use crate::settlement::verify_file;
@@ -61,6 +61,12 @@ impl Wallet {
         Arc::new(Self { tickets: Mutex::new(tickets.collect()), ..Self::default() })
     }
 
+    /// Returns a ticket that device 0 issued. Its group is no stall, so tickets pay anyone and device 0 can spend.
+    fn create_for_issuing_founder(value: u64) -> Arc<Self> {
+        let bearer = BearerTicket::issue(Default::default(), value, KeySeed([1; 32]), &crate::network::derive_key(0));
+        Arc::new(Self { tickets: Mutex::new(vec![HeldTicket::new(bearer)]), ..Self::default() })
+    }
+
     fn list_remaining(&self) -> Vec<u64> {
         self.list_tickets().iter().map(HeldTicket::get_remaining_value).collect()
     }
@@ -81,7 +87,7 @@ impl Stall {
     /// `skews_ms` holds the clock error of each staff device and then the customer's.
     fn open(name: &str, skews_ms: &[i64], wallet: &Arc<Wallet>) -> Self {
         let (mut network, customer) = (Network::default(), skews_ms.len() - 1);
-        let issuer = Some(derive_key(FOUNDER).get_public_key());
+        let issuer = Some(wallet.list_tickets()[0].bearer.ticket.issuer);
         network.add_device(MemoryDisk::new(), |config, store, now| {
             let config = skew_clock(config, skews_ms[0]);
             let group = NewGroup::new(&config, GroupSettings { name: name.into(), issuer, ..Default::default() })?;
@@ -541,4 +547,15 @@ fn customer_that_walks_off_at_the_moment_of_finality_settles_from_its_own_files(
             assert_eq!(settle(vec![verify_file(&file).unwrap()], &terms).currencies[0].totals.owed, 1200);
         }
     }
+}
+
+#[test]
+fn payment_from_a_ticket_to_another_member_is_refused_before_a_draw_is_signed() {
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    stall.complete_purchase("first", 100);
+    let payee = crate::network::derive_key(1).get_public_key();
+    stall.submit_request(stall.customer, "tip", Request::Transfer { payee, amount: 10, reference: String::new() });
+    assert_eq!(stall.wait_for_result("tip"), "Rejected: ticket_restricted");
+    assert_eq!(stall.wallet.list_tickets()[0].get_signed_end(), 100);
+    assert_eq!((stall.get_takings(), stall.network.devices[0].engine.get_balance().spendable), (100, 0));
 }

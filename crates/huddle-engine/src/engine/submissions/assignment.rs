@@ -9,7 +9,7 @@ use huddle_types::{Amount, Operation, Position};
 use crate::engine::Engine;
 use crate::engine::requests::Unprepared;
 use crate::outbox::{ClientRequest, SubmissionIndex};
-use crate::{Request, WaitReason};
+use crate::{Error, Request, WaitReason};
 
 /// A request may await records or Merkle nodes from catch-up, whose arrival changes no block.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -114,10 +114,11 @@ impl Engine {
         if matches!(request, Request::Dissolve {}) && self.has_pending_refund_before(index) {
             return Ok(Attempt::Stopped);
         }
-        if matches!(request, Request::SplitAmongAll { .. }) && !self.check_submission_barrier(index) {
-            return Ok(Attempt::Deferred(WaitReason::GroupResponse));
-        }
-        let prepared = self.check_split_participants(index).and_then(|()| self.prepare_operation(request));
+        let intent = self.outbox.get_intent(index);
+        let prepared = match intent.map_or(Ok(()), |intent| intent.check_members(&self.ledger, &self.key)) {
+            Ok(()) => self.prepare_operation(request),
+            Err(rejection) => Err(Error::Refused(rejection.into()).into()),
+        };
         match prepared.and_then(|operation| self.attach_terms(index, operation)) {
             Ok(operation) => self.outbox.assign_nonce(index, self.get_chain_head(), operation),
             Err(Unprepared::Waiting) => {
@@ -131,10 +132,6 @@ impl Engine {
             Err(Unprepared::EarlierEntry) => return Ok(Attempt::Deferred(WaitReason::EarlierRequest)),
             Err(Unprepared::Archived(accounts)) => {
                 accounts.into_iter().try_for_each(|account| self.request_revival(account))?;
-                return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
-            }
-            Err(Unprepared::Unfetched(accounts)) => {
-                accounts.into_iter().for_each(|account| self.catch_up.request_revival_proof(self.now, account));
                 return Ok(Attempt::Deferred(WaitReason::ArchivedAccount));
             }
             Err(Unprepared::Unproven(position)) => {

@@ -230,18 +230,15 @@ fn split_among_all_includes_archived_accounts_and_joins_that_its_node_missed() {
 #[test]
 fn split_among_all_is_not_repeated_after_a_join_and_a_lost_store() {
     let split = Request::SplitAmongAll { total: 500, reference: "Fuel".into() };
-    let participants = (0..5).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
-    for first_request in [split.clone(), Request::Split { total: 500, participants, reference: "Fuel".into() }] {
-        let mut network = Network::form_group(5);
-        let store = network.devices[1].disk.store.create_copy();
-        network.start_request(1, "split", first_request);
-        let position = network.expect_applied(1, "split");
-        network.add_member();
-        network.start_request(1, "split", split.clone());
-        network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
-        network.start_request(1, "split", split.clone());
-        assert_eq!(network.expect_applied(1, "split"), position);
-    }
+    let mut network = Network::form_group(5);
+    let store = network.devices[1].disk.store.create_copy();
+    network.start_request(1, "split", split.clone());
+    let position = network.expect_applied(1, "split");
+    network.add_member();
+    network.start_request(1, "split", split.clone());
+    network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
+    network.start_request(1, "split", split);
+    assert_eq!(network.expect_applied(1, "split"), position);
 }
 
 #[test]
@@ -442,7 +439,7 @@ fn barrier_that_an_installed_checkpoint_covers_is_not_repeated() {
 #[test]
 fn customer_gets_the_checkpoint_for_its_refund() {
     for staff_count in [1, 4] {
-        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
+        let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create_for_issuing_founder(5000));
         stall.record_sale("sale", 1000);
         let network = &mut stall.network;
         network.start_request(0, "change", build_transfer(staff_count, 300));
@@ -606,21 +603,6 @@ fn split_among_all_does_not_get_the_result_of_a_split_among_some_during_backfill
 }
 
 #[test]
-fn split_among_all_after_a_restore_waits_for_backfill_and_gets_the_result_of_a_split_that_listed_all() {
-    let mut network = Network::form_group(5);
-    let store = network.devices[1].disk.store.create_copy();
-    let participants = (0..5).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
-    network.start_request(1, "taxi", Request::Split { total: 300, participants, reference: String::new() });
-    let position = network.expect_applied(1, "taxi");
-    network.suspend_device(1);
-    network.complete_transfers(2, 3, 200);
-    network.replace_device(1, Disk { store, counter: network.devices[1].disk.counter.create_copy() });
-    network.wait_until(1, |engine| engine.find_log_gap().is_some());
-    network.start_request(1, "taxi", Request::SplitAmongAll { total: 300, reference: String::new() });
-    assert_eq!(network.expect_applied(1, "taxi"), position);
-}
-
-#[test]
 fn split_among_all_conflicts_with_the_id_of_a_split_among_some() {
     let mut network = Network::form_group(3);
     let participants = (0..2).map(|index| Participant { account: get_key(index), weight: 1 }).collect();
@@ -673,6 +655,9 @@ fn only_the_till_requests_payments_for_a_vendor() {
 fn sales_omit_the_refund_of_a_payment_to_a_staff_account() {
     let mut stall = open_vendor_stall(&[5000]);
     let sale = stall.record_sale("sale", 1000);
+    let group_id = stall.network.devices[0].engine.get_group_id();
+    let top_up = huddle_types::TopUp::issue(group_id, get_key(CUSTOMER), 700, 1, &testing::derive_key(FOUNDER));
+    stall.submit_request(CUSTOMER, "top-up", Request::TopUp { top_up });
     stall.submit_request(CUSTOMER, "tip", build_transfer(STAFF, 700));
     let tip = stall.network.expect_applied(CUSTOMER, "tip");
     for (id, position) in [("tip", tip), ("sale", sale)] {

@@ -419,7 +419,7 @@ fn purchase_spends_a_final_refund_that_the_customer_has_not_received_yet() {
 fn purchase_spends_a_final_credit_that_the_customer_has_not_received_yet() {
     // The first purchase exhausts the ticket, or leaves more on it than the draw limit.
     for (ticket_value, amount) in [(5000, 400), (50_000, 10_400)] {
-        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create(&[ticket_value]));
+        let mut stall = Stall::open("Tacos", &[0; 2], &Wallet::create_for_issuing_founder(ticket_value));
         stall.complete_purchase("first", 5000);
         let payee = crate::network::derive_key(1).get_public_key();
         stall.submit_request(0, "credit", Request::Transfer { payee, amount: 400, reference: String::new() });
@@ -430,7 +430,7 @@ fn purchase_spends_a_final_credit_that_the_customer_has_not_received_yet() {
 }
 
 #[test]
-fn price_code_that_a_lost_store_paid_is_paid_again_only_once_that_is_known() {
+fn price_code_that_a_lost_store_paid_is_not_paid_again() {
     for (staff_count, is_wiped, idle_s) in [(1, false, 0), (1, true, 0), (4, false, 0), (4, true, 0), (4, false, 300)] {
         let mut stall = Stall::open("Tacos", &vec![0; staff_count + 1], &Wallet::create(&[5000]));
         stall.complete_purchase("first", 100);
@@ -438,7 +438,9 @@ fn price_code_that_a_lost_store_paid_is_paid_again_only_once_that_is_known() {
         let reference = stall.network.devices[0].engine.create_price(800).unwrap().reference.to_string();
         let request = Request::Purchase { payee, amount: 800, reference, ticket: None, timeout_s: None };
         let ids = ["original", "blind", "original", "deliberate"];
-        for (id, expected) in ids.into_iter().zip(["applied", "Rejected: already_paid", "applied", "applied"]) {
+        for (id, expected) in
+            ids.into_iter().zip(["applied", "Rejected: already_paid", "applied", "Rejected: price_code_paid"])
+        {
             match id {
                 "blind" if is_wiped => stall.wipe_customer(),
                 "blind" => stall.restore_customer(&backup),
@@ -448,7 +450,7 @@ fn price_code_that_a_lost_store_paid_is_paid_again_only_once_that_is_known() {
             assert_eq!(stall.wait_for_result(id), expected, "{staff_count} {is_wiped} {idle_s} {id}");
             stall.network.run_for(Duration::from_secs(idle_s));
         }
-        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (1700, vec![3300]));
+        assert_eq!((stall.get_takings(), stall.wallet.list_remaining()), (900, vec![4100]));
     }
 }
 

@@ -80,12 +80,13 @@ fn run_overlapping_payments() -> usize {
     let mut dependent_rejection_count = 0;
     for seed in 0..SEED_COUNT {
         let (mut rng, closed_device) = (ChaCha20Rng::seed_from_u64(seed), [1, 4][seed as usize % 2]);
-        let mut stall = Stall::open("Tacos", &vec![0; closed_device + 2], &Wallet::create(&[TICKET_VALUE]));
+        let mut stall =
+            Stall::open("Tacos", &vec![0; closed_device + 2], &Wallet::create_for_issuing_founder(TICKET_VALUE));
         stall.complete_purchase("first", 100);
         // The customer does not see this leave before it signs, so the group rejects payments that have draws.
         stall.network.devices[closed_device].engine.leave(stall.network.now).unwrap();
         stall.run_without(&[stall.customer], 10);
-        let (group, issuer) = (stall.get_customer().get_group_id(), derive_key(FOUNDER));
+        let (group, issuer) = (stall.get_customer().get_group_id(), crate::network::derive_key(0));
         let (mut expected_results, mut redeemed_series, mut paid_total) = (Vec::new(), BTreeSet::new(), 100);
         for index in 0..10 {
             let (amount, series) = (rng.random_range(1..450), rng.random_range(1..3));
@@ -193,7 +194,7 @@ fn deposits_to_the_own_account_overlap() {
 
 #[test]
 fn partial_refund_applies_after_a_rejected_full_refund() {
-    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create_for_issuing_founder(5000));
     stall.complete_purchase("sale", 500);
     assert_eq!(stall.get_takings(), 500);
     stall.network.complete_transfer(0, "expense", 1, 400);
@@ -265,7 +266,7 @@ fn assert_steady_transfers_apply(stall: &mut Stall, payees: &[usize]) {
 
 #[test]
 fn steady_transfers_to_alternating_payees_apply_and_leave_the_ticket_usable() {
-    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
+    let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create_for_issuing_founder(5000));
     stall.complete_purchase("first", 100);
     assert_steady_transfers_apply(&mut stall, &[0, 1]);
     stall.complete_purchase("remainder", 4000);
