@@ -214,6 +214,12 @@ impl Ledger {
         self.state.planner.get_silence(voter.id).has_reached(threshold)
     }
 
+    /// Returns whether the voter `id` is silent while another that has left stays in the roster, which may be for lack of it.
+    pub fn is_awaited_by_leaver(&self, id: VoterId) -> bool {
+        let is_absent = |voter: &Voter| self.find_removal_reason(voter) == Some(RemovalReason::Silent);
+        self.roster.find_voter(id).is_some_and(is_absent) && !self.list_leaving_voters().is_empty()
+    }
+
     fn find_removal_reason(&self, voter: &Voter) -> Option<RemovalReason> {
         let planner = &self.state.planner;
         match self.get_account(voter.account)?.status {

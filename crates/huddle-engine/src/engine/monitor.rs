@@ -103,7 +103,16 @@ impl Engine {
         report.inspect(|report| tracing::trace!(?report, "reporting silent voters"))
     }
 
+    /// Wakes an idle group in which a leaver waits for this voter, because only an ordered event ends its silence.
+    fn announce_return(&mut self) {
+        let is_idle = !self.order.needs_blocks && !self.consensus.has_unordered_payload() && self.items.is_empty();
+        if is_idle && self.get_signing_voter().is_some_and(|voter| self.ledger.is_awaited_by_leaver(voter)) {
+            self.submit_item(Item::RequestCheckpoint);
+        }
+    }
+
     pub(super) fn monitor_successor(&mut self) {
+        self.announce_return();
         let successor = self.monitor.successor.filter(|voter| self.ledger.accepts_silence_report(voter.id));
         // A stalled group suspends nobody.
         let Some(successor) = successor.filter(|_| !self.progress.is_stalled(self.now)) else { return };

@@ -57,6 +57,18 @@ fn simultaneous_leaves_keep_a_quorum_without_an_absent_voter() {
     }
 }
 
+/// Bug 874: the voter is current when it is heard again, so it has no other reason to wake the idle group.
+#[test]
+fn leave_completes_once_a_silent_voter_that_kept_receiving_is_heard_again() {
+    for duration_s in [6, 8, 10, 12, 15] {
+        let mut network = form_idle_group();
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_with_filter(Duration::from_secs(duration_s), |source, _| source != 3);
+        assert_eq!(network.devices[2].engine.get_phase(), Phase::Leaving);
+        network.wait_for_phase(2, Phase::Left);
+    }
+}
+
 #[test]
 fn joiner_that_vanishes_at_any_time_does_not_stall_an_idle_group_with_a_departed_voter() {
     for (payment_count, delay_ms) in (0..4).flat_map(|count| (5..13).map(move |exponent| (count, 1 << exponent))) {
