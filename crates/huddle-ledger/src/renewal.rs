@@ -360,7 +360,12 @@ impl Ledger {
         }
         if !self.is_closed() {
             let cut = cut.filter(|_| !self.is_dissolved());
-            let change = cut.map(|cut| self.replace_voter_ids(cut)).unwrap_or_default();
+            let mut change = cut.map(|cut| self.replace_voter_ids(cut)).unwrap_or_default();
+            // As after any block, a group without voters dissolves under its last roster.
+            if change.added.is_empty() && !change.removed.is_empty() {
+                self.dissolve_group();
+                change = RosterChange::default();
+            }
             self.state.ordering.frontier = self.roster.voters.iter().map(|voter| (voter.id, 0)).collect();
             self.state.ordering.turn_offsets.clear();
             outcome.snapshot = Some(self.start_checkpoint(change));

@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use huddle_consensus::{Consensus, Output};
 use huddle_ledger::testing::derive_key;
-use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, Snapshot, get_max_lost_count};
+use huddle_ledger::{
+    Cut, Ledger, Renewal, RenewalError, Snapshot, StoreStatus, Support, assess_support, get_max_lost_count,
+};
 use huddle_types::{
     AccountId, DirectVerifier, Entries, Event, EventBody, EventId, EventRef, Item, LogRecord, Operation, Payload,
-    Signature, Voter,
+    PublicKey, Roster, Signature, Voter, VoterId,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -268,6 +270,74 @@ fn renewal_removes_a_lost_voter_whose_account_is_closed() {
     group.submit_operation(account, Operation::Leave).unwrap();
     let (renewed, ..) = renew_ledger(&group.ledger, &create_members(&group.ledger));
     assert_eq!((renewed.roster().voters.len(), renewed.get_membership(account).voter), (4, None));
+}
+
+#[test]
+fn renewal_that_leaves_no_voter_dissolves_the_group() {
+    let mut group = create_funded_group(3);
+    group.submit_operation(group.ledger.roster().voters[2].account, Operation::Leave).unwrap();
+    // The pending checkpoint removes the only intact voter, and the two lost ones leave after it has started.
+    while group.ledger.get_pending_checkpoint().is_none_or(|checkpoint| checkpoint.change.removed.is_empty()) {
+        group.run_block();
+    }
+    for index in 0..2 {
+        group.submit_operation(group.ledger.roster().voters[index].account, Operation::Leave).unwrap();
+    }
+    let (renewed, ..) = renew_ledger(&group.ledger, &create_members(&group.ledger));
+    assert_eq!((renewed.is_closed(), renewed.roster().voters.len()), (true, 2), "bug 870");
+}
+
+/// Returns the support of a roster with `counts` of intact voters, lost ones on their own devices, retired ones and other lost ones.
+fn assess_counts(counts: [usize; 4]) -> Support {
+    use StoreStatus::*;
+    let kinds = [Intact, LostOnSameDevice, Retired, Lost].into_iter().zip(counts);
+    let statuses = Vec::from_iter(kinds.flat_map(|(status, count)| std::iter::repeat_n(status, count)));
+    let create_voter =
+        |index: u8| Voter { id: VoterId(index.into()), account: AccountId(index.into()), key: PublicKey([index; 32]) };
+    let roster = Roster { epoch: 0, voters: (0..statuses.len() as u8).map(create_voter).collect() };
+    assess_support(&roster, |key| statuses[usize::from(key.0[0])])
+}
+
+#[test]
+fn intact_stores_alone_suffice_if_any_two_such_sets_share_an_honest_voter() {
+    for (voter_count, max_unconfirmed_count, max_lost_count) in
+        [(1, 0, 0), (2, 0, 1), (3, 1, 2), (4, 1, 1), (5, 1, 2), (6, 2, 3), (7, 2, 2), (8, 2, 3), (9, 3, 4), (36, 0, 0)]
+    {
+        for lost_count in 0..=voter_count {
+            let expected = match lost_count {
+                _ if lost_count <= max_unconfirmed_count => Support::Sufficient,
+                _ if lost_count <= max_lost_count => Support::NeedsConfirmation,
+                _ => Support::Insufficient,
+            };
+            assert_eq!(
+                assess_counts([voter_count - lost_count, 0, 0, lost_count]),
+                expected,
+                "{lost_count} of {voter_count}"
+            );
+        }
+    }
+}
+
+/// A lost store signs only after the devices that it counts, so two such devices would wait for each other.
+#[test]
+fn one_lost_store_on_its_own_device_suffices_up_to_the_most_lost_stores() {
+    for voter_count in 2..36 {
+        let lost_count = 2 * huddle_types::get_quorum(voter_count) - voter_count - 1;
+        let intact_count = voter_count - lost_count;
+        assert_eq!(assess_counts([intact_count, 1, 0, lost_count - 1]), Support::Sufficient, "{voter_count} voters");
+        assert_eq!(
+            assess_counts([intact_count - 1, lost_count + 1, 0, 0]),
+            Support::Insufficient,
+            "{voter_count} voters"
+        );
+    }
+}
+
+#[test]
+fn retired_store_counts_half_because_each_of_its_copies_can_support_another_renewal() {
+    assert_eq!(assess_counts([1, 0, 1, 0]), Support::Sufficient);
+    assert_eq!(assess_counts([1, 0, 1, 1]), Support::NeedsConfirmation);
+    assert_eq!(assess_counts([1, 0, 2, 0]), Support::Sufficient);
 }
 
 #[test]
