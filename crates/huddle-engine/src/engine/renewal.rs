@@ -447,7 +447,15 @@ impl Engine {
 
     /// Applies the renewal once every voter has signed it.
     fn complete_renewal(&mut self) -> StoreResult<()> {
-        let Some(plan) = self.renewal.signing.take_if(|plan| plan.has_all_signatures()) else { return Ok(()) };
+        // A voter that the renewal removes turns its radio off afterwards, so another voter must have its signatures first.
+        let has_other_completed =
+            || self.renewal.negotiation.iter_states(self.ledger.height()).any(|state| state.stage == Stage::Complete);
+        let can_complete = |plan: &mut Plan| {
+            plan.has_all_signatures()
+                && (plan.renewal.get_last_ledger().roster().find_voter_by_key(&self.key).is_some()
+                    || has_other_completed())
+        };
+        let Some(plan) = self.renewal.signing.take_if(can_complete) else { return Ok(()) };
         let (renewal, signatures) = plan.into_parts();
         (self.renewal.candidate, self.renewal.unconfirmed_cut) = (None, None);
         tracing::info!(height = self.ledger.height(), "all voters have signed the renewal of their ids");
