@@ -465,7 +465,8 @@ fn either_of_two_voters_moves_unasked_after_retirement_any_number_of_times() {
         let start_time = network.now;
         network.complete_transfer(index, &number.to_string(), 1 - index, 1);
         assert!(network.now - start_time < Duration::from_secs(5), "move {number}");
-        network.wait_for_phase(index, Phase::Voting);
+        // A voter that retires before it has completed the renewal has already vouched under its id.
+        network.run_for(Duration::from_secs(1));
     }
 }
 
@@ -573,7 +574,10 @@ fn group_halts_and_is_not_settled_once_it_meets_a_holder_of_a_reversed_payment()
             }
             network.run_for(Duration::from_secs(30));
             let case = format!("{member_count} members, has_newcomer {has_newcomer}, {payment_count} payments");
-            assert_eq!(network.devices[1].engine.get_phase(), Phase::Halted, "{case}");
+            // Device 0 does not hear a holder with its own key, and learns of the conflict from the others.
+            for index in 0..member_count {
+                assert_eq!(network.devices[index].engine.get_phase(), Phase::Halted, "{case}, device {index}");
+            }
             let proof = network.devices[1].engine.export_conflict_proof().unwrap().expect(&case);
             verify_proof_file(proof.as_bytes(), None, &DirectVerifier).expect(&case);
             let views = [1, member_count].map(|index| network.devices[index].engine.export_statement(network.now));
@@ -980,6 +984,26 @@ fn staff_report_a_restored_sole_voter_without_interruption_on_unicast() {
     restart_on_unicast(&mut network, 0, disks[0].clone());
     network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
     assert_eq!(network.get_notice_code(1), None);
+}
+
+#[test]
+fn member_that_leaves_after_the_sole_voter_has_recovered_does_not_report_the_loss() {
+    let mut network = open_stall();
+    let backup = network.copy_store(0);
+    network.submit_transfer(0, "after-backup", 1, 1);
+    network.run_for(Duration::from_secs(3));
+    let latest_disk = network.replace_device(0, backup);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(network.get_notice_code(2).as_deref(), Some("too_few_intact_voters"));
+    network.replace_device(0, latest_disk);
+    network.devices[2].engine.leave(network.now).unwrap();
+    network.wait_until(0, |engine| engine.get_balance().is_current);
+    let id = network.submit_transfer(1, "recovered", 0, 1);
+    network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    for _ in 0..30 {
+        network.run_with_filter(Duration::from_secs(1), |_, _| false);
+        assert_eq!([1, 2].map(|index| network.get_notice_code(index)), [None, None]);
+    }
 }
 
 #[test]

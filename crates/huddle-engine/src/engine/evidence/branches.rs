@@ -5,13 +5,14 @@
 //! search for their last common roster, exchange the certificates that follow it, and halt. If the fields of the
 //! certificates could belong to one history, the side with the longer log compares the Merkle roots at the shorter one's length.
 //!
-//! A branch that is ahead never syncs from one that has halted or stalled, so that one announces its certificate.
+//! A branch that is ahead never syncs from one that has halted or stalled, so that one announces its certificate. A halted
+//! node alternates it with those of its proof, for the members of its own branch that do not hear the other one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_ledger::LogConflict;
 use huddle_ledger::merkle::Subtrees;
+use huddle_ledger::{LogConflict, Proof, VerifiedProof, verify_proof_file};
 use huddle_link::Recipient;
 use huddle_store::Result as StoreResult;
 use huddle_types::{Certificate, CertificateConflict, Epoch, Genesis, Hash, Height, Instant, Roster, Transmit, codec};
@@ -40,12 +41,35 @@ pub(super) struct Branches {
     longer_successor: Option<(Roster, Certificate)>,
     halt_at: Option<Instant>,
     next_certificate_at: Instant,
+    /// A halted node's next announcements, which it repeats in turn.
+    halted_announcements: VecDeque<Vec<BranchMessage>>,
     /// The datagrams of a halted node's announcement.
     halted_transmits: VecDeque<Transmit>,
 }
 
 fn compute_tag(roster: &Roster) -> RosterTag {
     (roster.epoch, Hash::compute("huddle/roster", roster).truncate())
+}
+
+fn build_successor(certificate: &Certificate) -> BranchMessage {
+    BranchMessage::Successor(certificate.checkpoint.roster.epoch, certificate.clone().into())
+}
+
+/// Lists the announcements with which a node that holds `own_certificate` finds the conflict of `proof` too.
+fn list_proof_announcements(proof: VerifiedProof, own_certificate: &Certificate) -> Vec<Vec<BranchMessage>> {
+    let sides: Vec<(&Certificate, Option<BranchMessage>)> = match &proof {
+        Proof::CertificateConflict(conflict) => conflict.certificates.iter().map(|each| (each, None)).collect(),
+        Proof::HistoryConflict(conflict) => {
+            conflict.statements.iter().filter_map(|statement| Some((statement.certificate()?, None))).collect()
+        }
+        Proof::LogConflict(conflict) => (conflict.certificates.iter().zip(conflict.subtrees.clone()))
+            .map(|(each, subtrees)| (each, Some(BranchMessage::LogPrefix(conflict.length, subtrees))))
+            .collect(),
+        _ => Vec::new(),
+    };
+    // The own side comes first in a proof.
+    let others = sides.into_iter().rev().filter(|(each, _)| each.checkpoint != own_certificate.checkpoint);
+    others.map(|(each, prefix)| [build_successor(each)].into_iter().chain(prefix).collect()).collect()
 }
 
 impl Engine {
@@ -104,16 +128,26 @@ impl Engine {
         let interval = CERTIFICATE_INTERVAL.max(ANSWER_INTERVAL * self.ledger.roster().voters.len() as u32);
         self.evidence.branches.next_certificate_at = self.now + interval;
         self.set_deadline(Some(self.now + interval));
-        let message = BranchMessage::Successor(certificate.checkpoint.roster.epoch, certificate.into());
+        let message = build_successor(&certificate);
         if self.fault.is_none() {
             return self.send_branch_message(message);
         }
         // No commit may cover the datagrams that the link has held since the halt.
         while self.link.poll_transmit().is_some() {}
-        let payload = codec::encode(&Message::Branch(message));
-        if let Err(error) = self.link.send_unscheduled_message(self.now, Recipient::All, &payload) {
-            tracing::warn!(%error, "dropped the announcement of the certificate");
+        if self.evidence.branches.halted_announcements.is_empty() {
+            let file = self.export_conflict_proof().ok().flatten();
+            let proof = file.and_then(|file| verify_proof_file(file.as_bytes(), None, &*self.verifier).ok());
+            let others = proof.into_iter().flat_map(|proof| list_proof_announcements(proof, &certificate));
+            self.evidence.branches.halted_announcements = [vec![message]].into_iter().chain(others).collect();
         }
+        let announcements = &mut self.evidence.branches.halted_announcements;
+        for message in &announcements[0] {
+            let payload = codec::encode(&Message::Branch(message.clone()));
+            if let Err(error) = self.link.send_unscheduled_message(self.now, Recipient::All, &payload) {
+                tracing::warn!(%error, "dropped the announcement of the certificate");
+            }
+        }
+        announcements.rotate_left(1);
         self.evidence.branches.halted_transmits = std::iter::from_fn(|| self.link.poll_transmit()).collect();
     }
 
