@@ -25,6 +25,11 @@ impl GroupClient {
         Self { client, group_id }
     }
 
+    /// Returns the client of the group's node.
+    pub fn get_node_client(&self) -> &Client {
+        &self.client
+    }
+
     /// Returns a summary of the node and the group.
     pub async fn get_status(&self) -> Result<Status> {
         fetch_json(self.build_request(Method::GET, "")).await

@@ -126,6 +126,8 @@ pub enum Command {
     Wake,
     /// Client call: gives notice of departure.
     Leave,
+    /// Client call: answers the notice `device_unconfirmed`.
+    ConfirmDevice,
     /// Client call, answered by [`Outcome::Accepted`].
     Submit(SubmissionId, Request),
     /// Client call, answered by [`Outcome::Invite`].

@@ -59,14 +59,21 @@ pub struct LogEntry {
     pub amount: u64,
     /// Whether it took effect.
     pub result: EntryResult,
+    /// Whether it was rejected for a reason that makes its node sign the request again. It is not the request's result.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_outdated_attempt: bool,
 }
 
 impl LogEntry {
-    /// Returns the entry as a transfer, if it is one.
+    /// Returns the entry as a transfer, if it is the result of one.
     pub fn to_transfer(&self) -> Option<FinalTransfer> {
         let &Self { position, result, amount, .. } = self;
         let payment = Payment { payer: self.account?, payee: self.counterparty?, amount };
-        (self.kind == EntryKind::Transfer).then_some(FinalTransfer { position, result, payment })
+        (self.kind == EntryKind::Transfer && !self.is_outdated_attempt).then_some(FinalTransfer {
+            position,
+            result,
+            payment,
+        })
     }
 }
 

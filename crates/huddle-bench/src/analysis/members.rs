@@ -27,7 +27,9 @@ pub(super) struct CatchUpSample {
 pub(super) struct Member {
     pub key: PublicKey,
     pub is_honest: bool,
-    pub attack: Option<(Behavior, u64)>,
+    pub attack: Option<Behavior>,
+    /// Since when it has had both a forking attack and a vote. A member without a vote signs no event, and so no fork.
+    pub forking_since_us: Option<u64>,
     /// Whether the member runs and is in radio range.
     pub is_present: bool,
     /// Whether the voters on its side that send anything form a quorum.
@@ -75,6 +77,7 @@ impl Members {
             Content::Roster { epoch, voters } if Some(*epoch) > self.epoch => {
                 self.epoch = Some(*epoch);
                 self.replace_voters(voters.iter().copied().collect());
+                self.record_forkers();
                 self.update_sides(true);
             }
             &Content::Join { key, is_honest } => {
@@ -82,6 +85,7 @@ impl Members {
                     key,
                     is_honest,
                     attack: None,
+                    forking_since_us: None,
                     is_present: true,
                     has_quorum: false,
                     isolated_since_us: None,
@@ -105,7 +109,8 @@ impl Members {
                 self.update_member(node, true, |member| (member.side, member.is_one_way) = (side, one_way))
             }
             &Content::Attack { behavior } => {
-                self.update_member(node, false, |member| member.attack = Some((behavior, record.time_us)));
+                self.update_member(node, false, |member| member.attack = Some(behavior));
+                self.record_forkers();
             }
             Content::End => {
                 for node in Vec::from_iter(self.by_node.keys().copied()) {
@@ -132,10 +137,18 @@ impl Members {
         self.by_node.get(&node).is_some_and(|member| member.catch_up.is_some())
     }
 
-    /// Lists the members that have started an attack which signs forks.
+    /// Lists the members that have had a vote during an attack which signs forks.
     pub fn list_forkers(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.by_node.iter().map(|(&node, member)| (node, member));
-        members.filter(|(_, member)| member.attack.is_some_and(|(behavior, _)| behavior.is_forking()))
+        members.filter(|(_, member)| member.forking_since_us.is_some())
+    }
+
+    fn record_forkers(&mut self) {
+        for (node, member) in &mut self.by_node {
+            if self.voters.contains(node) && member.attack.is_some_and(Behavior::is_forking) {
+                member.forking_since_us.get_or_insert(self.now_us);
+            }
+        }
     }
 
     fn record_disturbance(&mut self, record: &Record) {
@@ -189,7 +202,7 @@ impl Members {
         for voter in voters().filter(|voter| voter.is_present) {
             let (present_count, sending_count) = counts.entry(voter.side).or_default();
             *present_count += 1;
-            *sending_count += usize::from(!matches!(voter.attack, Some((Behavior::Silent, _))));
+            *sending_count += usize::from(voter.attack != Some(Behavior::Silent));
         }
         let listener_count = voters().filter(|voter| voter.is_present && voter.is_one_way).count();
         for member in self.by_node.values_mut() {

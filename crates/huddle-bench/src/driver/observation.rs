@@ -86,15 +86,21 @@ impl Group {
         if let Some(fault) = status.fault.as_ref().filter(|fault| fault.code != "storage_failed") {
             self.handle_crash(time, node, format!("halted with {}: {}", fault.code, fault.message));
         }
+        // Each member has one device, so its user can always confirm truthfully.
+        if status.store_notice.as_ref().is_some_and(|notice| notice.code == "device_unconfirmed") {
+            self.notes.insert(format!("the user of {node} confirmed its device for a renewal"));
+            self.send_command(node, Command::ConfirmDevice);
+        }
         let (phase, pending_count) = (status.phase, status.pending_count);
         let member = self.get_member_mut(node);
         member.has_account |= matches!(phase, Phase::Following | Phase::Resuming | Phase::Voting);
         member.status = Some(status);
         match (member.presence, phase) {
             (Presence::Stopping { kind: kind @ FaultKind::Sleep, is_permanent }, Phase::Asleep)
-            | (Presence::Stopping { kind: kind @ FaultKind::Leave, is_permanent }, Phase::Left) => {
-                self.remove_member(node, kind, is_permanent)
-            }
+            | (
+                Presence::Stopping { kind: kind @ FaultKind::Leave, is_permanent },
+                Phase::Left | Phase::JoinWithdrawn,
+            ) => self.remove_member(node, kind, is_permanent),
             // The group ended first. As on a real device, the node keeps serving the closing checkpoint.
             (Presence::Stopping { kind: FaultKind::Leave, .. }, Phase::Dissolved) => {
                 member.presence = Presence::Present
@@ -151,6 +157,8 @@ impl Group {
             counterparty: view.counterparty.as_ref().map(|label| self.find_node(label)),
             amount: view.amount.unwrap_or(0),
             result: view.result,
+            is_outdated_attempt: view.kind == EntryKind::Transfer
+                && matches!(view.reason.as_deref(), Some("account_archived" | "stale_refund")),
         }
     }
 

@@ -27,6 +27,7 @@ async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<
         Command::Sleep => client.sleep().await.map(|_| None)?,
         Command::Wake => client.wake().await.map(|_| None)?,
         Command::Leave => client.leave().await.map(|_| None)?,
+        Command::ConfirmDevice => client.get_node_client().confirm_device().await.map(|_| None)?,
         Command::Submit(id, request) => Some(Outcome::from_submission(client.submit(id, request).await?)),
         Command::CreateInvite => Some(Outcome::Invite(Box::new(client.create_invite().await?.invite.parse()?))),
         Command::ReadStatus => Some(Outcome::Status(Box::new(client.get_status().await?))),

@@ -401,6 +401,7 @@ fn call_api(process: &mut Process, now: Instant, command: &Command) -> huddle_en
         Command::Sleep => return engine.sleep(now).map(|()| None),
         Command::Wake => return engine.wake(now).map(|()| None),
         Command::Leave => return engine.leave(now).map(|()| None),
+        Command::ConfirmDevice => return engine.confirm_device(now).map(|()| None),
         Command::Submit(id, request) => {
             engine.queue_submission(now, id.clone(), request.clone())?;
             process.open_submissions.push((id.clone(), request.clone()));

@@ -34,6 +34,7 @@ impl History {
             counterparty: (kind == Transfer).then_some(PAYMENT.payee),
             amount: PAYMENT.amount,
             result: EntryResult::Applied,
+            is_outdated_attempt: false,
         });
         self.add_record(2, Content::Log { entries: entries.collect() })
     }
@@ -100,6 +101,22 @@ fn the_audited_log_must_hold_exactly_what_was_final() {
 }
 
 #[test]
+fn an_attempt_that_its_node_repeats_is_not_the_result_of_the_transfer() {
+    let add_rejection = |is_outdated_attempt| {
+        let (account, counterparty, amount) = (Some(PAYMENT.payer), Some(PAYMENT.payee), PAYMENT.amount);
+        let result = EntryResult::Rejected;
+        let entry =
+            LogEntry { position: 2, kind: Transfer, account, counterparty, amount, result, is_outdated_attempt };
+        let mut history = History::new();
+        history.add_submit(0).add_final(0, 0, 3).add_log(0, &[Join, Deposit]);
+        history.add_record(2, Content::Log { entries: vec![entry] }).add_log(3, &[Transfer]);
+        history
+    };
+    add_rejection(true).assert_no_violation();
+    add_rejection(false).assert_violation(P1, "matches no submission");
+}
+
+#[test]
 fn money_cannot_be_spent_twice() {
     let log = [Join, Deposit, Transfer, Transfer];
     History::new().add_submit(0).add_submit(1).add_log(0, &log).assert_violation(P1, "overdraws");
@@ -122,6 +139,18 @@ fn membership_changes_are_ordered_entries() {
     History::new().add_record(1, voting).add_log(0, &[Deposit]).assert_violation(P3, "the join of n1");
     History::new().add_record(1, left.clone()).add_log(0, &[Join]).assert_violation(P3, "the leave of n1");
     History::new().add_record(1, left).add_log(0, &[Join, Leave]).assert_no_violation();
+}
+
+#[test]
+fn a_withdrawn_join_has_no_entry_unless_a_lost_store_signed_it() {
+    let withdrawn = Content::Phase { phase: Phase::JoinWithdrawn };
+    History::new().add_record(1, withdrawn.clone()).add_log(0, &[Deposit]).assert_no_violation();
+    History::new().add_record(1, withdrawn.clone()).add_log(0, &[Join]).assert_violation(P3, "withdrew its join");
+    History::new()
+        .add_restart(1, FaultKind::WipeDisk)
+        .add_record(1, withdrawn)
+        .add_log(0, &[Join])
+        .assert_no_violation();
 }
 
 #[test]
@@ -169,6 +198,20 @@ fn forkers_are_exposed_by_valid_proofs() {
         assert_eq!(findings.violations, []);
         assert_eq!((findings.exposed_count, findings.unexposed_count), expected_counts);
     }
+}
+
+#[test]
+fn a_forking_attack_needs_a_proof_only_once_its_member_has_had_a_vote() {
+    let start_without_vote = || {
+        let mut history = History::new();
+        history.add_roster(0, 2, &[0, 1, 2]).start_forking();
+        history
+    };
+    start_without_vote().assert_no_violation();
+    start_without_vote().add_roster(0, 3, &[0, 1, 2, 3]).advance_ms(1000).assert_no_violation();
+    let mut history = start_without_vote();
+    history.add_roster(0, 3, &[0, 1, 2, 3]).add_roster(0, 4, &[0, 1, 2]).advance_ms(60_000);
+    history.assert_violation(P5, "no honest member holds a proof");
 }
 
 #[test]

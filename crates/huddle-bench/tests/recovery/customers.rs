@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
-use huddle_bench::scenario::FaultKind;
+use huddle_bench::scenario::{FaultKind, Scenario};
+use huddle_bench::sim::create_driver;
 use huddle_engine::{EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
 
 use crate::TestGroup;
@@ -135,4 +136,31 @@ fn a_sole_voter_repeats_its_event_for_a_customer_that_missed_it() {
     group.submit_transfer(1, "missed", 0, 1).unwrap();
     group.wait_until(2.0, |group| group.get_submission_state(1, "missed") == SubmissionState::Applied);
     assert_eq!(group.get_balance(0), takings + 1);
+}
+
+/// Bug 806.
+#[test]
+fn a_customer_that_leaves_before_the_stall_has_answered_reports_no_ordered_leave() {
+    let mut group = TestGroup::form_stall(1, 1, 0.0, 1);
+    group.start_fault(FaultKind::Disconnect, 20.0, [0, 1]);
+    group.0.groups_mut()[0].add_newcomer();
+    group.run_for(1.0);
+    group.start_fault(FaultKind::Leave, 1.0, [2]);
+    group.run_for(25.0);
+    assert!(group.0.backend.get_engine(NodeId(2)).is_none(), "the customer has departed");
+    assert_eq!(group.get_engine(0).list_members().len(), 2);
+    group.assert_convergence();
+}
+
+/// Bug 806.
+#[test]
+fn a_dishonest_customer_signs_no_event_and_so_needs_no_fork_proof() {
+    let text = "name = 'test'\nduration_s = 40\ngroup = { members = 4, staff_count = 1 }\nload.transfers_per_s = 1\n\
+                byzantine = [{ behavior = 'double_spend', count = 1, at_s = 1 }]";
+    let mut driver = create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap();
+    let report = driver.run_scenario().unwrap();
+    let attacker = driver.groups()[0].find_attacker(huddle_bench::scenario::Behavior::DoubleSpend).unwrap();
+    let counters = driver.backend.get_engine(attacker).unwrap().get_metrics().counters;
+    assert_eq!((counters.get("attack_forks"), counters["gossip_sent_events"]), (None, 0));
+    assert!(report.is_clean(), "{report}");
 }

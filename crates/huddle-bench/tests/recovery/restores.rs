@@ -50,9 +50,27 @@ fn a_group_whose_quorum_needs_the_lost_stores_renews_its_voter_ids() {
             group.wait_for_voters(0..member_count);
             group.run_for(2.0);
             assert_eq!((group.get_notice_code(0), count_renewals(&group)), (None, Some(1)));
-            group.assert_convergence();
+            assert_eq!(group.assert_convergence().resources.notes, [""; 0], "no user has to confirm");
         }
     }
+}
+
+#[test]
+fn a_user_confirms_the_renewal_for_a_newcomer_that_lost_its_store_before_it_learned_its_id() {
+    let mut confirmation_count = 0;
+    for seed in 0..4 {
+        let mut group = TestGroup::form(1, 0.0, seed);
+        group.0.groups_mut()[0].add_newcomer();
+        while group.get_engine(0).list_members().len() < 2 {
+            group.run_for(0.001);
+        }
+        group.start_fault(FaultKind::WipeDisk, 10.0, [1]);
+        group.run_for(10.0);
+        group.wait_for_voters(0..2);
+        let notes = group.assert_convergence().resources.notes;
+        confirmation_count += notes.iter().filter(|note| note.contains("confirmed its device")).count();
+    }
+    assert!(confirmation_count > 0);
 }
 
 /// Drops the announcements that a voter sends after it has completed a renewal.

@@ -27,6 +27,10 @@ pub(super) struct Audit {
     voting_lengths: BTreeMap<NodeId, u64>,
     /// For each node, the length of its log when it first reported that it has left.
     left_lengths: BTreeMap<NodeId, u64>,
+    /// The nodes that reported that they withdrew their join.
+    withdrawn_nodes: BTreeSet<NodeId>,
+    /// The nodes that have lost a store, which may have joined.
+    wiped_nodes: BTreeSet<NodeId>,
     /// The nodes that reported the group as dissolved.
     dissolved_nodes: BTreeSet<NodeId>,
     is_dissolved: bool,
@@ -52,6 +56,12 @@ impl Audit {
             Content::Phase { phase: phase @ (Phase::Voting | Phase::Left) } => {
                 let lengths = if *phase == Phase::Left { &mut self.left_lengths } else { &mut self.voting_lengths };
                 lengths.entry(node).or_insert(self.lengths.get(&node).copied().unwrap_or(0));
+            }
+            Content::Phase { phase: Phase::JoinWithdrawn } => {
+                self.withdrawn_nodes.insert(node);
+            }
+            Content::Return { cause } if cause.is_disk_loss() => {
+                self.wiped_nodes.insert(node);
             }
             Content::Phase { phase: Phase::Dissolved } => {
                 self.dissolved_nodes.insert(node);
@@ -138,6 +148,9 @@ impl Audit {
             for (node, _) in lengths.iter().filter(|&(_, &length)| length <= self.entry_count) {
                 require!(P3, logged.contains(node), "the {kind} of {node} took effect without an entry in the log");
             }
+        }
+        for node in self.withdrawn_nodes.difference(&self.wiped_nodes) {
+            require!(P3, !self.joined.contains(node), "{node} withdrew its join, which is in the log");
         }
         for node in self.dissolved_nodes.iter().filter(|_| self.entry_count > 0) {
             let is_audited = self.lengths.get(node).is_none_or(|&length| length <= self.entry_count);

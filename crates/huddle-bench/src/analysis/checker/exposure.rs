@@ -42,7 +42,7 @@ impl Exposure {
             Content::End => {
                 for (node, forker) in members.list_forkers() {
                     let start_us =
-                        members.quorum_since_us.unwrap_or(u64::MAX).max(forker.attack.map_or(0, |attack| attack.1));
+                        members.quorum_since_us.unwrap_or(u64::MAX).max(forker.forking_since_us.unwrap_or(0));
                     let is_due = members.now_us.saturating_sub(start_us) >= EXPOSURE_TIMEOUT_US;
                     let has_proof = self.accused.values().any(|keys| keys.contains(&forker.key));
                     require!(P5, has_proof || !is_due, "no honest member holds a proof against the forker {node}");
