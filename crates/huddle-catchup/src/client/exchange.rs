@@ -512,6 +512,11 @@ impl Exchange {
         has_failed
     }
 
+    /// Keeps the next request at least `interval` after the last one.
+    pub(super) fn postpone_request(&mut self, interval: Duration) {
+        self.request_time = self.request_time.max(self.sent_at + interval);
+    }
+
     pub(super) fn is_request_due(&self, now: Instant) -> bool {
         self.is_active() && self.request_time <= now
     }

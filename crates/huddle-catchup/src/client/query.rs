@@ -10,6 +10,8 @@ use crate::wire::{Answer, Digest, Piece, Query, Slot, Subject};
 
 /// After this many requests in a row without an answer, no neighbor presumably has one.
 const MAX_UNANSWERED_COUNT: u32 = 5;
+/// Only the last of those selects every rank. The highest tier delays its offer by 3.5 round trips, so the client waits this many.
+const LAST_OFFER_ROUND_TRIPS: u32 = 6;
 
 pub(super) struct QueryClient {
     pub exchange: Exchange,
@@ -58,6 +60,9 @@ impl QueryClient {
             self.query.as_ref().filter(|_| self.answer.is_none() && self.exchange.is_request_due(context.now))
         {
             self.exchange.send_request(context, shared, Subject::Query(query.clone()), std::iter::empty());
+            if self.exchange.unanswered_count == MAX_UNANSWERED_COUNT && shared.is_broadcast() {
+                self.exchange.postpone_request(context.round_trip * LAST_OFFER_ROUND_TRIPS);
+            }
         }
         self.answer.take()
     }

@@ -263,3 +263,26 @@ fn member_that_has_left_shows_dissolved_only_with_the_last_entries() {
     }
     panic!("the phase is not `dissolved` after 10 s");
 }
+
+#[test]
+fn returning_till_fetches_the_log_from_a_follower_of_the_highest_rank() {
+    let mut network = crate::stall::open_stall();
+    (1..3).for_each(|index| complete_leave(&mut network, index));
+    // The first byte of a non-voter's key determines its rank as a server.
+    let secret_key = (OUTSIDER..).map(derive_key).find(|key| key.get_public_key().0[0] >= 240).unwrap();
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.add_device(Disk::default(), |config, store, now| {
+        Engine::join(huddle_engine::Config { secret_key, ..config }, store, &invite, "", now)
+    });
+    network.run_for(Duration::from_secs(30));
+    complete_leave(&mut network, 0);
+
+    let invite = network.devices[3].engine.create_invite(network.now).unwrap();
+    let others = network.devices.split_off(1);
+    network.devices.clear();
+    network.add_device(Disk::default(), |config, store, now| Engine::join(config, store, &invite, "", now));
+    network.devices.extend(others);
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(network.devices[3].engine.get_phase(), Phase::Following);
+    assert_eq!(network.devices[0].engine.find_log_gap(), None);
+}
