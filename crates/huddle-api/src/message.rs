@@ -184,4 +184,6 @@ pub enum Update {
 pub struct DeletionQuery {
     /// Whether the device's history, receipts and statement may be lost. Only a cancelled join is deleted without it.
     pub discard_records: bool,
+    /// Whether entries that no other member has confirmed may be lost too. It implies `discard_records`.
+    pub discard_last_copy: bool,
 }

@@ -227,3 +227,37 @@ async fn group_is_deleted_directly_after_its_dissolution() {
     ann.run_json(&["delete", "--discard-records"]).await;
     assert_eq!(count_group_files(&ann), 0);
 }
+
+#[tokio::test]
+async fn unconfirmed_copy_is_deleted_only_with_discard_last_copy() {
+    let network = Network::start().await;
+    let [ann, ben] = network.form_group(["Ann", "Ben"]).await;
+    drop(ben);
+    ann.run_text(&["leave", "--no-wait"]).await;
+    ann.wait_for_status(|status| status.needed_voter_count > 0 && status.has_unconfirmed_copy).await;
+    assert!(ann.run_text(&["status"]).await.contains("may lack entries that only this device holds"));
+    let message = ann.expect_error(&["delete", "--discard-records"], "unconfirmed_copy").await;
+    assert!(message.contains("--discard-last-copy"), "{message}");
+    ann.run_json(&["delete", "--discard-last-copy"]).await;
+    assert_eq!(count_group_files(&ann), 0);
+}
+
+#[tokio::test]
+async fn oldest_member_of_a_dissolved_group_keeps_its_copy_for_an_absent_one() {
+    let network = Network::start().await;
+    let [ann, ben, cy, mut di] = network.form_group(["Ann", "Ben", "Cy", "Di"]).await;
+    di.process.kill().await.unwrap();
+    ann.run_json(&["dissolve"]).await;
+    ann.expect_error(&["delete", "--discard-records"], "unconfirmed_copy").await;
+    let di = network.start_phone("Di").await;
+    for phone in [&ben, &cy, &di] {
+        let is_confirmed = async || {
+            let status = phone.run_json(&["status"]).await;
+            status["phase"] == "dissolved"
+                && status["missing_entry_count"] == 0
+                && status["has_unconfirmed_copy"] == false
+        };
+        common::wait_until(is_confirmed).await;
+    }
+    ann.run_json(&["delete", "--discard-records"]).await;
+}

@@ -153,6 +153,11 @@ private suspend fun testVendor(network: Network, program: String) {
 
     tillNode.stopNode()
     assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)
+
+    staff.leaveGroup()
+    assertEquals(true, staff.getStatus().hasUnconfirmedCopy)
+    assertFails("unconfirmed_copy") { staffNode.deleteGroup(staff.getId(), shouldDiscardRecords = true) }
+    staffNode.deleteGroup(staff.getId(), shouldDiscardLastCopy = true)
 }
 
 private suspend fun testTicketChoiceAndBlocking(network: Network, program: String) {

@@ -81,9 +81,20 @@ impl HuddleNode {
 
     /// Deletes the files of a group that this device has left or is leaving, or that has ended, halted or failed to open.
     /// Its history, receipts and statement are lost, so any group but a cancelled join needs `should_discard_records`.
-    #[uniffi::method(default(should_discard_records = false))]
-    pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
-        self.0.delete_group(group_id, should_discard_records).map_err(convert_error)
+    /// It waits up to 4 s for the members to confirm their copies of the log, and otherwise fails with `unconfirmed_copy`.
+    /// `should_discard_last_copy` deletes such a copy at once, and implies `should_discard_records`.
+    #[uniffi::method(default(should_discard_records = false, should_discard_last_copy = false))]
+    pub fn delete_group(
+        &self,
+        group_id: GroupId,
+        should_discard_records: bool,
+        should_discard_last_copy: bool,
+    ) -> Result<()> {
+        match should_discard_last_copy {
+            true => self.0.delete_last_copy(group_id),
+            false => self.0.delete_group(group_id, should_discard_records),
+        }
+        .map_err(convert_error)
     }
 
     /// Confirms that the data directory from release 0.1 is the latest copy. Call it only once the user has said that it

@@ -44,10 +44,15 @@ pub enum Error {
     #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
-        "the group may still need this device's vote or its copy of the log; wake the group in range of its members \
-         until the leave and the handover are complete, or delete it 24 hours after its last block"
+        "the group may still need this device's vote; keep it running in range of the members until the leave is \
+         complete, or delete the group 24 hours after its last block"
     )]
     LeaverNeeded,
+    #[error(
+        "another member may lack entries that only this device holds; retry in range of the members, or confirm the loss \
+         of the last copy"
+    )]
+    UnconfirmedCopy,
     #[error(
         "deleting the group discards this device's history, receipts and statement; save what you need, then confirm"
     )]
@@ -75,6 +80,7 @@ impl Error {
             Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
             Self::PurchaseAtOtherStall { .. } => "ambiguous_group",
             Self::GroupActive | Self::LeaverNeeded => "group_active",
+            Self::UnconfirmedCopy => "unconfirmed_copy",
             Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
         }
@@ -90,6 +96,7 @@ impl Error {
             | Self::PurchaseAtOtherStall { .. }
             | Self::GroupActive
             | Self::LeaverNeeded
+            | Self::UnconfirmedCopy
             | Self::GroupHasRecords
             | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
             _ => ErrorClass::Internal,

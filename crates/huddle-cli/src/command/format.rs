@@ -36,6 +36,20 @@ pub fn format_table(header: &[&str], rows: impl IntoIterator<Item: Into<Row>>) -
     table.trim_fmt()
 }
 
+/// Returns `text`, and a further line if `status` shows that the group may have too few copies of its log.
+pub fn append_copy_notice(text: &str, status: &Status) -> String {
+    let notice = if status.has_unconfirmed_copy && status.phase == Phase::Archived {
+        "\nAnother member may lack entries that only this device holds."
+    } else if status.has_unconfirmed_copy {
+        "\nAnother member may lack entries that only this device holds. Run `huddle wake` in range of the members."
+    } else if status.is_restoring_log {
+        "\nThis device still lacks part of its copy of the log. Restore or replace no other device until it has that."
+    } else {
+        ""
+    };
+    format!("{text}{notice}")
+}
+
 /// Says why nothing becomes final at this node, if the status shows a cause.
 pub fn describe_wait_reason(status: &Status) -> Option<String> {
     Some(match (status.phase, status.needed_voter_count) {
@@ -48,6 +62,7 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
         }
         _ if status.store_notice.is_some() => status.store_notice.as_ref()?.message.clone(),
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),
+        (Phase::CatchingUp, 0) if status.is_participating() => return None,
         (Phase::CatchingUp, 0) => "This node is catching up with the group.".into(),
         (Phase::Leaving, 0) if status.voters.contains(&status.key) => {
             "This device keeps voting until the others have a quorum without it. Keep it running and in range.".into()

@@ -12,6 +12,7 @@ use qrcode::{EcLevel, QrCode};
 
 use super::context::{Context, GroupContext};
 use super::files::read_secret_argument;
+use super::format::append_copy_notice;
 use super::output::build_error;
 use super::submission::{POLL_INTERVAL, SubmitOptions, WaitOptions};
 
@@ -125,7 +126,7 @@ impl JoinCommand {
         let status = client.join_group(&JoinRequest { invite, name: self.name }).await?;
         let text = format!("Joined \"{}\".", status.settings.name);
         let group = GroupContext::new(context, &client, status)?;
-        match self.wait.run_with_timeout(group.client.wait_for_status(is_participating)).await? {
+        match self.wait.run_with_timeout(group.client.wait_for_status(Status::is_participating)).await? {
             Some(status) if has_secret && status.is_customer => Err(build_error(
                 "invalid_invite",
                 "the group has not accepted the invite, so this device stays a customer; ask a host to appoint it",
@@ -154,19 +155,15 @@ impl AppointHostCommand {
     }
 }
 
-fn is_participating(status: &Status) -> bool {
-    matches!(status.phase, Phase::Following | Phase::Resuming | Phase::Voting)
-}
-
 pub async fn start_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     group.client.sleep().await?;
     let is_asleep = |status: &Status| status.phase == Phase::Asleep;
     match wait.run_with_timeout(group.client.wait_for_status(is_asleep)).await? {
         Some(status) if status.voters.contains(&status.key) => {
-            wait.report_pending(&group, &status, &status, describe_retention(&status))
+            wait.report_pending(&group, &status, &status, append_copy_notice(&describe_retention(&status), &status))
         }
-        Some(status) => group.output.print_value(&status, "Asleep until `huddle wake`."),
+        Some(status) => group.output.print_value(&status, append_copy_notice("Asleep until `huddle wake`.", &status)),
         None => wait.report_pending_status(&group).await,
     }
 }
@@ -198,7 +195,7 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
         let mut has_caught_up = group.status.phase == Phase::Asleep;
         let mut wait_ms = None;
         loop {
-            let status = group.client.wait_for_status(|status| is_participating(status) || has_ended(status)).await?;
+            let status = group.client.wait_for_status(|status| status.is_participating() || has_ended(status)).await?;
             if has_caught_up || has_ended(&status) {
                 return Ok(status);
             }
@@ -229,7 +226,7 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
         Phase::Dissolved => "The group is dissolved; see `huddle statement`.",
         _ => "Awake and caught up.",
     };
-    group.output.print_value(&status, text)
+    group.output.print_value(&status, append_copy_notice(text, &status))
 }
 
 pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
@@ -255,6 +252,9 @@ pub struct DeleteCommand {
     /// Confirm the loss of the history, the receipts, the statement and the results of pending submissions
     #[arg(long)]
     discard_records: bool,
+    /// Also confirm that other members lose the entries which only this device holds
+    #[arg(long)]
+    discard_last_copy: bool,
 }
 
 /// Waits for the phase `dissolved` if the selected group's dissolution is final. Its voters still sign the closing
@@ -282,7 +282,7 @@ impl DeleteCommand {
                 | Phase::Halted
                 | Phase::Archived
         );
-        if context.group.is_none() && self.discard_records && has_stopped {
+        if context.group.is_none() && (self.discard_records || self.discard_last_copy) && has_stopped {
             let list = context.connect_node()?.list_groups().await?;
             if list.groups.len() + list.unavailable.len() > 1 {
                 return Err(build_error(
@@ -302,10 +302,13 @@ impl DeleteCommand {
             Ok(Some(group_id)) => group_id,
             _ => self.select_group(context).await?,
         };
-        let query = DeletionQuery { discard_records: self.discard_records };
+        let query = DeletionQuery { discard_records: self.discard_records, discard_last_copy: self.discard_last_copy };
         match context.connect_node()?.select_group(group_id).delete_group(query).await {
             Err(huddle_api::Error::Refused(detail)) if detail.code == "group_has_records" => {
                 Err(build_error("group_has_records", format!("{} with --discard-records", detail.message)))
+            }
+            Err(huddle_api::Error::Refused(detail)) if detail.code == "unconfirmed_copy" => {
+                Err(build_error("unconfirmed_copy", format!("{} with --discard-last-copy", detail.message)))
             }
             Err(error) => Err(error.into()),
             Ok(()) => context

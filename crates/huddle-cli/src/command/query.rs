@@ -6,7 +6,7 @@ use huddle_engine::Phase;
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
-use super::format::{describe_wait_reason, format_code, format_money, format_table};
+use super::format::{append_copy_notice, describe_wait_reason, format_code, format_money, format_table};
 use super::submission::TimeoutOption;
 
 pub fn show_wallet_url(context: &Context) -> Result<()> {
@@ -57,7 +57,7 @@ pub async fn show_status(context: &Context) -> Result<()> {
     lines.extend(status.withdrawn_request.as_ref().map(format_code).map(|command| {
         format!("The restored backup had a pending {command}, which is withdrawn. Run `huddle {command}` if it still applies.")
     }));
-    context.output.print_value(&status, lines.join("\n"))
+    context.output.print_value(&status, append_copy_notice(&lines.join("\n"), &status))
 }
 
 pub async fn list_members(context: &Context) -> Result<()> {

@@ -179,7 +179,12 @@ async fn delete_group(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<DeletionQuery>,
 ) -> ApiResult<StatusCode> {
-    node.delete_group(group.get_id(), query.discard_records)?;
+    let delete_group = move || match query.discard_last_copy {
+        true => node.delete_last_copy(group.get_id()),
+        false => node.delete_group(group.get_id(), query.discard_records),
+    };
+    // It can wait for the other members' confirmations.
+    tokio::task::spawn_blocking(delete_group).await.expect("deleting a group does not panic")?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use huddle_link::MemberId;
 use huddle_store::Table;
-use huddle_types::{Checkpoint, Height, Instant, Item, RemovalReason, RosterChange, TimestampMs, get_quorum};
+use huddle_types::{
+    Checkpoint, Height, Instant, Item, Operation, RemovalReason, RosterChange, TimestampMs, get_quorum,
+};
 
 use super::Engine;
 use crate::log_replication::LogReplication;
@@ -65,7 +67,8 @@ impl Engine {
             Phase::Halted => self.has_storage_fault() && self.has_ended() && !self.ledger.is_closed(),
             phase => phase == Phase::Leaving,
         };
-        if !is_leaver || !(self.has_needed_vote() || self.replication.is_handover_running()) {
+        let may_be_admitted = is_leaver && self.has_unanswered_resume();
+        if !may_be_admitted && !(is_leaver && (self.has_needed_vote() || self.replication.is_handover_running())) {
             return false;
         }
         let now_ms = self.wall_clock.get_unix_time_ms(now);
@@ -77,8 +80,18 @@ impl Engine {
         let has_recent_request =
             matches!(self.store.get_row(&LEAVE_TIME, &()), Ok(Some(time_ms)) if is_recent(now_ms.abs_diff(time_ms)));
         has_recent_block && (has_later_block || self.is_account_closed() || self.has_storage_fault())
-            || has_recent_request && has_later_block
+            || has_recent_request && (has_later_block || may_be_admitted)
             || self.lifecycle.phase == Phase::Leaving && self.count_needed_voters(now) == 0
+    }
+
+    /// Returns whether this node has asked for a vote, so that the group may have added it to the roster since.
+    fn has_unanswered_resume(&self) -> bool {
+        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
+        let is_queued = self.order.own_account.is_some_and(|account| self.ledger.get_membership(account).is_resuming);
+        (is_queued || pending.any(|operation| matches!(operation, Operation::Resume { .. })))
+            && self.ledger.roster().find_voter_by_key(&self.key).is_none()
+            && !self.ledger.is_dissolved()
+            && self.assess_renewal_need() != Need::Unsafe
     }
 
     /// Returns whether this key is in the roster or a pending checkpoint adds it, unless the group has lost too many stores.

@@ -286,3 +286,23 @@ fn returning_till_fetches_the_log_from_a_follower_of_the_highest_rank() {
     assert_eq!(network.devices[3].engine.get_phase(), Phase::Following);
     assert_eq!(network.devices[0].engine.find_log_gap(), None);
 }
+
+#[test]
+fn leaver_is_needed_if_the_group_may_have_admitted_it_out_of_range() {
+    let (key, mut admission_count) = (derive_key(1).get_public_key(), 0);
+    for delay_ms in (0..1000).step_by(10) {
+        let mut network = Network::form_group(1);
+        network.start_member();
+        network.run_for(Duration::from_millis(delay_ms));
+        network.run_with_filter(Duration::from_secs(1), |_, receiver| receiver != 1);
+        network.devices[1].engine.leave(network.now).unwrap();
+        network.run_without_devices(&[1], 5);
+        let [host, leaver] = [0, 1].map(|index| network.devices[index].engine.get_status(network.now));
+        if host.voters.contains(&key) && !leaver.voters.contains(&key) {
+            admission_count += 1;
+            assert!(network.devices[1].engine.is_needed_leaver(network.now), "delay_ms = {delay_ms}");
+            assert!(!network.devices[1].engine.is_needed_leaver(network.now + Duration::from_secs(25 * 3600)));
+        }
+    }
+    assert!(admission_count > 0);
+}

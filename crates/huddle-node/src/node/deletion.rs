@@ -9,15 +9,52 @@ use super::Node;
 use crate::device_store::Durability;
 use crate::error::{Error, PathContext, Result};
 
+/// What the user has agreed to lose.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Consent {
+    Nothing,
+    /// This device's history, receipts and statement.
+    Records,
+    /// Those, and entries that other members lack.
+    LastCopy,
+}
+
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
-    /// to open. The other members are not told. It refuses a leaver whose vote or log the group may need, and a store that
-    /// does not open, unless it is damaged or has an unknown format.
+    /// to open. The other members are not told. It refuses a leaver whose vote the group may need, an
+    /// [unconfirmed copy](huddle_engine::Status::has_unconfirmed_copy) of the log after a wait of up to 4 s, and a
+    /// store that does not open, unless it is damaged or has an unknown format.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a
     /// vendor's stall that dissolved without a sale: see [`Self::list_ticket_evidence`].
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
+        if should_discard_records {
+            self.device.context.block_on(self.wait_for_confirmations(group_id));
+        }
+        self.remove_group(group_id, if should_discard_records { Consent::Records } else { Consent::Nothing })
+    }
+
+    /// Like [`Self::delete_group`] with `should_discard_records`, and also deletes an unconfirmed copy. Entries that only
+    /// this device holds are then lost to the other members.
+    pub fn delete_last_copy(&self, group_id: GroupId) -> Result<()> {
+        self.remove_group(group_id, Consent::LastCopy)
+    }
+
+    /// Gives the members in range up to 4 s to confirm this device's copy of the log, if it has left or the group has closed.
+    async fn wait_for_confirmations(&self, group_id: GroupId) {
+        let Ok(group) = self.get_group(group_id) else { return };
+        let request_confirmations = |engine: &mut Engine, now| {
+            engine.request_confirmations(now);
+            Ok(())
+        };
+        // A group that is not running has no copy to confirm.
+        if group.update(request_confirmations).is_ok() {
+            let _ = group.wait_until(|engine| Ok((!engine.awaits_confirmations()).then_some(()))).await;
+        }
+    }
+
+    fn remove_group(&self, group_id: GroupId, consent: Consent) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
         let group = self.get_group(group_id)?;
         self.device.retry_opening_for_deletion(&group)?;
@@ -28,7 +65,12 @@ impl Node {
                 Phase::Halted => !engine.is_member_awaiting_storage(),
                 phase => matches!(
                     phase,
-                    Phase::Leaving | Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved
+                    Phase::Leaving
+                        | Phase::Left
+                        | Phase::JoinWithdrawn
+                        | Phase::Expelled
+                        | Phase::Dissolved
+                        | Phase::Archived
                 ),
             })
         });
@@ -38,10 +80,14 @@ impl Node {
         if matches!(group.read(|engine, now| Ok(engine.is_needed_leaver(now))), Ok(true)) {
             return Err(Error::LeaverNeeded);
         }
+        let has_unconfirmed_copy = status.as_ref().is_some_and(|status| status.has_unconfirmed_copy);
         let empty_status = status.filter(|status| status.log_head.length == 0 && status.pending_count == 0);
         let has_failed_store = !self.device.context.directory.list_failed_stores(group_id)?.is_empty();
-        if !should_discard_records && (empty_status.is_none() || has_failed_store) {
+        if consent == Consent::Nothing && (empty_status.is_none() || has_failed_store) {
             return Err(Error::GroupHasRecords);
+        }
+        if has_unconfirmed_copy && consent != Consent::LastCopy {
+            return Err(Error::UnconfirmedCopy);
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
         // Settlement requires a statement of each stall that a later one names, and staff seldom save one without a sale.

@@ -175,7 +175,7 @@ impl Scenario {
                     dissolve_group(&stall).await;
                 }
                 if let Action::Delete = action
-                    && let Err(error) = self.till.node.delete_group(stall.get_id(), true)
+                    && let Err(error) = self.till.node.delete_last_copy(stall.get_id())
                 {
                     assert!(!is_active && error.get_code() == "group_active", "{error}");
                 }

@@ -490,7 +490,10 @@ async fn leaver_keeps_the_record_but_no_empty_statement_of_a_stall_that_may_stil
         let joined = staff.get_group();
         joined.update(Engine::leave).unwrap();
         wait_for_phase(&joined, if is_till_reachable { Phase::Left } else { Phase::Leaving }).await;
-        staff.node.delete_group(joined.get_id(), true).unwrap();
+        if let Err(error) = staff.node.delete_group(joined.get_id(), true) {
+            assert_eq!((error.get_code(), is_till_reachable), ("unconfirmed_copy", false));
+            staff.node.delete_last_copy(joined.get_id()).unwrap();
+        }
         assert!(staff.node.list_ticket_evidence().unwrap().is_empty(), "{is_till_reachable}");
         assert_eq!(export_known_stalls(&open_stall(&staff)), [joined.get_id()].into());
     }
