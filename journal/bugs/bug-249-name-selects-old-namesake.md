@@ -9,4 +9,6 @@
 - **Limit.** A node that sleeps, hears no quorum or has not yet noticed an outage resolves the name among the members that it knows. A refusal there would break the
   promise that a payment out of range stays pending.
 - **Test.** `a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined`.
-- **Still open.** `sleeping_node_does_not_pay_a_name_that_has_become_ambiguous` shows the limit, and is expected to fail.
+- **Second fix, in version 5.** The entry carries the name as a condition, and the ledger rejects it if the name is ambiguous at execution
+  ([design](../entry-intent.md)). The barrier, its cost and its limit are gone. Tests: `sleeping_node_does_not_pay_a_name_that_has_become_ambiguous`,
+  `every_command_by_name_is_rejected_if_a_namesake_joined_while_its_node_slept`, `request_by_name_is_rejected_exactly_if_a_namesake_joined_unseen`.

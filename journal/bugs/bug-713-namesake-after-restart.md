@@ -12,5 +12,6 @@
 
 Found by the tester of the client fixes, a model, before the release.
 
-- **Still open, as part of bug 249.** At 1200 ms of one-way delay, `pay Ben` directly after a restart paid the old namesake in 2 of 2 runs. At 800 ms it did not.
+- **Remained, as part of bug 249.** At 1200 ms of one-way delay, `pay Ben` directly after a restart paid the old namesake in 2 of 2 runs. At 800 ms it did not.
   A longer wait would delay every such payment out of range, and was not tried.
+- **Fixed in version 5** by the second fix of bug 249, which depends on no delay. No command waits for a barrier before a name.

@@ -1,6 +1,6 @@
 //! The messages and requests for tickets, top-ups, payment requests, statements, receipts and exports.
 
-use huddle_engine::{PaymentRequestView, StatementView, SubmissionId, SubmissionView, TicketView};
+use huddle_engine::{PaymentRequestView, Request, StatementView, SubmissionId, SubmissionView, TicketView};
 use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
@@ -153,6 +153,18 @@ impl Client {
 }
 
 impl GroupClient {
+    /// Like [`Self::submit`], for a `request` whose accounts the user selected by `names`. The group rejects it as
+    /// `ambiguous_account` unless each name is still that account's alone when it executes.
+    pub async fn submit_by_name(
+        &self,
+        id: &SubmissionId,
+        request: &Request,
+        names: &[String],
+    ) -> Result<SubmissionView> {
+        let query = Vec::from_iter(names.iter().map(|name| ("by_name", name)));
+        fetch_json(self.build_request(Method::PUT, &format!("/submissions/{id}")).query(&query).json(request)).await
+    }
+
     /// Returns a reusable code with which ticket holders join.
     pub async fn create_stall_code(&self) -> Result<InviteView> {
         fetch_json(self.build_request(Method::POST, "/stall-code")).await

@@ -59,7 +59,7 @@ private suspend fun joinAndPay(node: HuddleNode, invite: String, payeeName: Stri
     val amount = parseAmount(amountText, settings.currency, settings.decimalPlaces)
     val payee = group.listAccounts().accounts.single { it.name == payeeName }
     val id = UUID.randomUUID().toString()
-    group.submitRequest(id, Request.Transfer(payee.key, amount, "Lunch"))
+    group.submitRequestByName(id, Request.Transfer(payee.key, amount, "Lunch"), listOf(payeeName))
     val submission = group.waitForSubmission(id)
     check(submission.state == SubmissionState.APPLIED) { "the payment had no effect: ${submission.reason}" }
     println("The payment to $payeeName is final at position ${submission.position}.")

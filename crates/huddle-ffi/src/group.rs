@@ -72,6 +72,17 @@ impl HuddleGroup {
         self.0.submit(id, request).map_err(convert_error)
     }
 
+    /// Like `submit_request`, for a `request` whose accounts the user selected by `names`. The group rejects it as
+    /// `ambiguous_account` unless each name is still that account's alone when it executes.
+    pub fn submit_request_by_name(
+        &self,
+        id: SubmissionId,
+        request: Request,
+        names: Vec<String>,
+    ) -> Result<SubmissionView> {
+        self.0.submit_by_name(id, request, &names).map_err(convert_error)
+    }
+
     /// Returns the present state of the submission `id`.
     pub fn get_submission(&self, id: SubmissionId) -> Result<SubmissionView> {
         self.read_engine(|engine| engine.get_submission(&id))

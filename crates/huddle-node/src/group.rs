@@ -186,18 +186,34 @@ impl Group {
     /// Like [`Self::submit`], without blocking the thread during the sync. Concurrent submissions share one sync.
     /// After the future is cancelled, the submission may still execute.
     pub async fn submit_async(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
+        self.submit_by_name_async(id, request, &[]).await
+    }
+
+    /// Like [`Self::submit`], for a `request` whose accounts the user selected by `names`. The group rejects it as
+    /// `ambiguous_account` unless each name is still that account's alone when it executes.
+    pub fn submit_by_name(&self, id: SubmissionId, request: Request, names: &[String]) -> Result<SubmissionView> {
+        self.block_on(self.submit_by_name_async(id, request, names))
+    }
+
+    /// Like [`Self::submit_by_name`], without blocking the thread during the sync.
+    pub async fn submit_by_name_async(
+        &self,
+        id: SubmissionId,
+        request: Request,
+        names: &[String],
+    ) -> Result<SubmissionView> {
         match self.update_with_barrier_async(|engine, _| engine.check_references(&id, &request)).await {
             // The engine judges the request once the group answers.
             Err(Error::Engine(huddle_engine::Error::NotCaughtUp)) => {}
             result => result?,
         }
-        self.queue_submission(&id, &request)?;
+        self.queue_submission(&id, &request, names)?;
         self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }
 
     /// Queues `request`, and records its id in the device store. For a new purchase, that is atomic with the check of the
     /// vendor's other stalls.
-    fn queue_submission(&self, id: &SubmissionId, request: &Request) -> Result<()> {
+    fn queue_submission(&self, id: &SubmissionId, request: &Request, names: &[String]) -> Result<()> {
         let stalls = &self.0.context.stalls;
         let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.purchase_lock.lock());
         let find_vendor =
@@ -210,7 +226,7 @@ impl Group {
         // A purchase's id is durable before the engine can send it. Any other would cost each payment a second sync.
         let durability = if purchase_guard.is_some() { Durability::Synced } else { Durability::Unsynced };
         self.update(|engine, now| {
-            engine.queue_submission(now, id.clone(), request.clone())?;
+            engine.queue_submission_by_name(now, id.clone(), request.clone(), names)?;
             let [id_hash, ..] = Engine::compute_submission_fingerprints(id.clone(), request.clone());
             if let Err(error) = self.0.context.store.record_submissions(self.0.id, [id_hash], durability) {
                 tracing::debug!(%error, "failed to record a submission's id");

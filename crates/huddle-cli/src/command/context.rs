@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, ErrorDetail, GroupClient};
-use huddle_engine::{AccountList, MemberView, PendingJoin, Phase, Status};
+use huddle_engine::{AccountList, MemberView, Phase, Status};
 use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name};
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 
 use super::format::format_account;
 use super::group_selection::{is_selected_by_id, select_group};
@@ -41,8 +41,8 @@ pub struct GroupContext {
     pub is_selection_implicit: bool,
     pub currency: Currency,
     pub output: Output,
-    /// Set once [`Self::fetch_latest_joins`] has run.
-    name_refresh: OnceCell<()>,
+    /// The names that [`Self::resolve_member`] has resolved, which the group checks again when the request executes.
+    pub resolved_names: Mutex<Vec<String>>,
 }
 
 impl Context {
@@ -84,7 +84,7 @@ impl GroupContext {
             is_selection_implicit: false,
             currency,
             output: context.output,
-            name_refresh: OnceCell::new(),
+            resolved_names: Mutex::default(),
         })
     }
 
@@ -102,8 +102,8 @@ impl GroupContext {
         self.currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
     }
 
-    /// Waits until a returning node holds every join that is final at any member. It gives up after a barrier's timeout if
-    /// the node hears no quorum, so that a request can still be stored.
+    /// Waits until a returning node holds every join that is final at any member, which would get a split among all
+    /// rejected. It gives up after a barrier's timeout if the node hears no quorum, so that the split can still be stored.
     pub async fn fetch_latest_joins(&self) -> Result<()> {
         let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
         if !matches!(self.status.phase, Phase::Joining | Phase::CatchingUp | Phase::Resuming) {
@@ -123,16 +123,13 @@ impl GroupContext {
             return Ok(key);
         }
         let account_id = parse_account_id(selector);
-        if account_id.is_none() {
-            self.name_refresh.get_or_try_init(|| self.fetch_latest_joins()).await?;
-        }
         let deadline = Instant::now() + ACCOUNT_FETCH_TIMEOUT;
         let mut has_passed_barrier = false;
         loop {
-            let joins = self.client.list_pending_joins().await?;
             let AccountList { accounts, missing_ids } = self.client.list_accounts().await?;
             if account_id.map_or(missing_ids.is_empty(), |id| !missing_ids.contains(&id)) {
-                if let Some(key) = find_member(&accounts, &joins, selector)? {
+                if let Some(key) = find_member(&accounts, selector)? {
+                    self.resolved_names.lock().await.extend(account_id.is_none().then(|| selector.to_owned()));
                     return Ok(key);
                 }
                 let message = format!("no member matches {selector:?}");
@@ -159,7 +156,7 @@ fn parse_account_id(selector: &str) -> Option<u32> {
     selector.strip_prefix('@')?.parse().ok()
 }
 
-fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) -> Result<Option<PublicKey>> {
+fn find_member(members: &[MemberView], selector: &str) -> Result<Option<PublicKey>> {
     // Members choose their own names, so a name must never shadow an account id.
     let account_id = parse_account_id(selector);
     let name = fold_name(selector);
@@ -171,15 +168,6 @@ fn find_member(members: &[MemberView], joins: &[PendingJoin], selector: &str) ->
     match members.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
         _ if name.is_empty() => Err(build_error("invalid_argument", "expected a member's name, @id or key")),
         [] => Ok(None),
-        [member]
-            if account_id.is_none()
-                && joins.iter().any(|join| join.key != member.key && are_names_confusable(&join.name, selector)) =>
-        {
-            let choice = format_account(&member.name, member.id);
-            let message =
-                format!("{selector:?} matches {choice} and a member that is joining; pass the @id or the key");
-            Err(build_error("ambiguous_account", message))
-        }
         [member] => Ok(Some(member.key)),
         matches => {
             let choices: Vec<_> = matches.iter().map(|member| format_account(&member.name, member.id)).collect();

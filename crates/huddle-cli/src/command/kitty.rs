@@ -51,7 +51,7 @@ pub struct SplitCommand {
     /// The expense in major units
     #[arg(allow_negative_numbers = true)]
     total: String,
-    /// The name, @id or key of each member who bears a share, you included [default: every open account]
+    /// The name, @id or key of each member who bears a share, you included [default: every member except customers]
     members: Vec<String>,
     /// The relative size of each listed member's share [default: equal]
     #[arg(long, value_delimiter = ',', requires = "members")]
@@ -68,7 +68,7 @@ impl SplitCommand {
             group.fetch_latest_joins().await?;
         }
         let (request, among) = match (participants.len(), self.options.memo) {
-            (0, reference) => (Request::SplitAmongAll { total, reference }, "every open account".to_owned()),
+            (0, reference) => (Request::SplitAmongAll { total, reference }, "all members".to_owned()),
             (count, reference) => (Request::Split { total, participants, reference }, count.to_string()),
         };
         let description = format!("request to split {} among {among}", group.currency.format_money(total));

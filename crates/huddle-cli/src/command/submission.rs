@@ -217,8 +217,11 @@ impl SubmitOptions {
             prefix = read_latest_status(group).await.new_id_prefix;
         }
         let options = Self { id: Some(self.select_id(&prefix.unwrap_or_default())?), wait: self.wait };
+        let names = group.resolved_names.lock().await.clone();
         let submission = options
-            .send_with_id(Some(group.status.group_id), async |id| group.client.submit(&id, request).await)
+            .send_with_id(Some(group.status.group_id), async |id| {
+                group.client.submit_by_name(&id, request, &names).await
+            })
             .await?;
         self.report_outcome(group, submission, description).await
     }

@@ -42,6 +42,25 @@ struct ListQuery {
     state: ListedState,
 }
 
+/// Parses the query of a submission, whose parameter `by_name` can repeat.
+fn parse_submit_query(parameters: Vec<(String, String)>) -> ApiResult<(Duration, Vec<String>)> {
+    let (mut wait_ms, mut names) = (None, Vec::new());
+    for (key, value) in parameters {
+        match key.as_str() {
+            "by_name" => names.push(value),
+            "wait_ms" if wait_ms.is_none() => {
+                let build_error = |error| ApiError::from_invalid_argument(format!("invalid wait_ms: {error}"));
+                wait_ms = Some(value.parse().map_err(build_error)?);
+            }
+            _ => {
+                let message = format!("unknown or repeated parameter `{key}`; expected `wait_ms` or `by_name`");
+                return Err(ApiError::from_invalid_argument(message));
+            }
+        }
+    }
+    Ok((parse_timeout(WaitQuery { wait_ms: wait_ms.unwrap_or(0) })?, names))
+}
+
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(submit_request, get_submission))
@@ -54,16 +73,19 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 ///
 /// The request is on disk when this returns. Repeating it with the same id has no further effect.
 #[utoipa::path(put, path = "/v1/groups/{group_id}/submissions/{id}", tag = "submissions",
-    params(GroupPath, SubmissionPath, WaitQuery), request_body = Request,
+    params(GroupPath, SubmissionPath, WaitQuery, ("by_name" = Option<Vec<String>>, Query,
+        description = "Each name by which the user selected an account of the request. The group rejects the request as \
+            `ambiguous_account` unless the name is still that account's alone when it executes.")),
+    request_body = Request,
     responses((status = OK, body = SubmissionView)))]
 async fn submit_request(
     SelectedGroup(group): SelectedGroup,
     Path(path): Path<SubmissionPath>,
-    Query(wait): Query<WaitQuery>,
+    Query(parameters): Query<Vec<(String, String)>>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<SubmissionView>> {
-    let timeout = parse_timeout(wait)?;
-    let submission = group.submit_async(path.id, request).await?;
+    let (timeout, names) = parse_submit_query(parameters)?;
+    let submission = group.submit_by_name_async(path.id, request, &names).await?;
     wait_for_outcome(&group, submission, timeout).await
 }
 

@@ -30,6 +30,13 @@ async fn name_of_an_archived_member_is_ambiguous_with_its_namesake() {
     for payer in [&stall.vendor, &namesake] {
         assert_eq!(payer.expect_rejection("pay Ben 4").await, "ambiguous_account");
     }
-    stall.vendor.run_line("pay @1 4").await;
+    let key = namesake.run_line("status").await["key"].take();
+    let (group_id, key) = (till.get_status().await.unwrap().group_id, key.as_str().unwrap());
+    let top_up =
+        operator.run_text(&format!("issuer top-up 4 --group {group_id} --account {key} --key issuer.key")).await;
+    namesake.run_line(format!("top-up {top_up}")).await;
+    namesake.run_line("pay @1 4").await;
+    wait_until(async || till.list_members().await.unwrap().iter().any(|member| member.id == 1 && member.balance > 0))
+        .await;
     assert_eq!(till.list_accounts().await.unwrap().accounts[1].balance, 400);
 }

@@ -8,6 +8,7 @@ mod disputes;
 mod dissolution;
 mod festival;
 mod full_disk;
+mod intent;
 mod issuing;
 mod operator_files;
 mod partial_views;

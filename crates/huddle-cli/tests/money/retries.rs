@@ -262,7 +262,6 @@ async fn a_name_is_ambiguous_right_after_a_wake_if_a_namesake_has_joined() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 249")]
 async fn sleeping_node_does_not_pay_a_name_that_has_become_ambiguous() {
     let network = Network::start().await;
     let [ann, _ben, cy, _di, _ed] = network.form_group(["Ann", "Ben", "Cy", "Di", "Ed"]).await;
@@ -273,7 +272,9 @@ async fn sleeping_node_does_not_pay_a_name_that_has_become_ambiguous() {
     cy.run_command(&["pay", "Ben", "20", "--id", "lunch", "--no-wait"]).await;
     cy.run_line("wake").await;
     let output = cy.run_command(&["wait", "lunch"]).await;
-    assert_ne!(output.exit_code, 0, "bug 249: the older of two accounts named Ben was paid");
+    assert_eq!(output.exit_code, 3, "bug 249: the older of two accounts named Ben was paid");
+    assert!(output.stdout.contains("another member has this name"), "{output:?}");
+    cy.run_line("pay @1 20").await;
 }
 
 #[tokio::test]
