@@ -126,6 +126,8 @@ fn verify_content(
     expected_group: Option<GroupId>,
     verifier: &dyn Verifier,
 ) -> Result<VerifiedProof, ProofError> {
+    // Windows programs add a byte order mark when they save the text.
+    let content = content.strip_prefix("\u{feff}".as_bytes()).unwrap_or(content);
     let envelope: Envelope<&RawValue> = serde_json::from_slice(content).map_err(ProofError::Malformed)?;
     ensure((1..=VERSION).contains(&envelope.version), ProofError::Version(envelope.version))?;
     let verified = match serde_json::from_str::<Proof>(envelope.proof.get()).map_err(ProofError::Malformed)? {

@@ -78,9 +78,11 @@ pub(crate) struct Coverage<'a> {
 
 impl Coverage<'_> {
     pub fn is_final(&self, statement: &VerifiedStatement) -> bool {
-        statement.is_closed()
-            || self.terms.lost_groups.contains(statement.group())
-            || self.lost_ticket.is_some_and(|key| statement.is_ticket_blocked(key))
+        statement.is_closed() || self.terms.lost_groups.contains(statement.group()) || self.shows_block(statement)
+    }
+
+    fn shows_block(&self, statement: &VerifiedStatement) -> bool {
+        self.lost_ticket.is_some_and(|key| statement.is_ticket_blocked(key))
     }
 
     /// Reports each expected stall that has no file, and each stall that counts as lost.
@@ -120,7 +122,7 @@ impl Coverage<'_> {
         for vendor in self.terms.vendors.iter().filter(|vendor| reported_keys.insert(vendor.key)) {
             let groups = Vec::from_iter(self.stalls.iter_groups(&vendor.key));
             let copies = groups.iter().filter_map(|group| copies_by_group.get(group)).flatten();
-            let exports = copies.filter_map(|copy| Some((self.is_final(copy), get_vendor_export_time(copy)?)));
+            let exports = copies.clone().filter_map(|copy| Some((self.is_final(copy), get_vendor_export_time(copy)?)));
             let Some((is_final, exported_at_ms)) = exports.max() else {
                 let has_lost_stall = groups.iter().any(|group| self.terms.lost_groups.contains(group));
                 settlement.missing_vendors.extend((!has_lost_stall).then(|| vendor.clone()));
@@ -132,7 +134,9 @@ impl Coverage<'_> {
             let has_final_copy =
                 |group| copies_by_group.get(group).into_iter().flatten().any(|copy| self.is_final(copy));
             let is_stale = if is_final {
+                // A later stall inherits the blocks of the device that opens it.
                 self.terms.ended_at_ms.is_some_and(|ended_at_ms| exported_at_ms < ended_at_ms)
+                    && !copies.into_iter().any(|copy| copy.get_known_stalls().is_some() && self.shows_block(copy))
             } else {
                 // Otherwise the stall itself is reported.
                 groups.iter().all(|group| has_final_copy(group) || self.terms.lost_groups.contains(group))

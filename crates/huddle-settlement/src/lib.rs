@@ -57,7 +57,8 @@ pub struct Terms {
     pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
     /// The keys of the tickets that the operator has blocked.
     pub blocked_tickets: BTreeSet<PublicKey>,
-    /// When the event ended. Each of `vendors` then needs a statement that it exported no earlier.
+    /// When the event ended. Each of `vendors` then needs a statement that it exported no earlier, or for
+    /// [`compute_remainder`] one that shows the block.
     pub ended_at_ms: Option<TimestampMs>,
 }
 

@@ -13,7 +13,7 @@ use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
-use super::settle::staleness::{describe_lost_stall, describe_stale_source};
+use super::settle::staleness::{compute_earliest_fresh_time, describe_lost_stall, describe_stale_source};
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
@@ -63,6 +63,9 @@ impl BlockCommand {
         let is_recorded =
             file.record_decisions(Decisions { blocked_tickets: [self.lost.ticket].into(), ..Decisions::default() });
         let path = is_recorded.then(|| file.0.to_string_lossy());
+        if let Some(path) = path.as_ref().filter(|_| !context.output.is_json) {
+            eprintln!("Recorded in {path}, which `huddle settle` reads beside its --tickets file or from --decisions.");
+        }
         let view = json!({ "block": text, "ticket_key": self.lost.ticket, "decisions_file": path });
         context.output.print_value(&view, self.lost.render_text(&text)?)
     }
@@ -143,7 +146,8 @@ impl ReissueCommand {
         if !stale_sources.is_empty() && !self.accept_stale {
             let message = format!(
                 "ticket {lost_key} may have paid more than --statements shows:\n{stale_text}\nHave the staff of each open \
-                 stall run `huddle ticket block {revocation}` and then save a new statement. Or pass --accept-stale, and bear \
+                 stall run `huddle ticket block {revocation}` and then save a new statement. A vendor with no open stall \
+                 needs one from the last hour. Or pass --accept-stale, and bear \
                  what the ticket has paid since"
             );
             return Err(build_error("stale_statement", message));
@@ -197,10 +201,15 @@ impl ReissueCommand {
         }
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
+        let ended_at_ms = Some(compute_earliest_fresh_time());
         let mut lost_groups = self.lost.select_decision_file().read_decisions()?.lost_stalls;
         lost_groups.extend(&self.lost_stalls.lost_stalls);
-        compute_remainder(statements, Terms { registered_groups, vendors, lost_groups, ..Terms::default() }, lost)
-            .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
+        compute_remainder(
+            statements,
+            Terms { registered_groups, vendors, lost_groups, ended_at_ms, ..Terms::default() },
+            lost,
+        )
+        .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
     }
 }
 

@@ -126,6 +126,22 @@ async fn reissue_waits_for_the_block_so_that_a_ticket_costs_at_most_its_value() 
     assert_eq!(get_totals(&festival.run_settle("--json").await.expect_json(0)), [10_000, 0, 0]);
 }
 
+/// Bug 802.
+#[tokio::test]
+async fn reissue_refuses_yesterdays_closing_statement() {
+    let festival = Festival::start().await;
+    festival.till.run_line("dissolve").await;
+    let client = festival.till.process.client();
+    client.set_clock_offset(-24 * 3_600_000).await.unwrap();
+    festival.save_statement("day1").await;
+    client.set_clock_offset(0).await.unwrap();
+    festival.open_stall().await;
+    festival.serve_new_customer("Lost", &festival.ticket["ticket"], "60").await;
+    assert!(get_error_message(festival.run_reissue("").await, "stale_statement").contains("STALE \"Bar\""));
+    festival.close_stall("day2").await;
+    assert_eq!(festival.run_reissue("").await.expect_json(0)["amount"], 4000);
+}
+
 #[tokio::test]
 async fn accepted_stale_statement_is_listed_and_settlement_names_its_stall() {
     let festival = Festival::start().await;

@@ -1,7 +1,7 @@
 //! The files that settlement reads and writes.
 
-use huddle_ledger::Proof;
 use huddle_ledger::testing::{TestGroup, create_genesis};
+use huddle_ledger::{Proof, Statement};
 use huddle_types::AccountId;
 
 use crate::common::{CommandOutput, Network, build_command, wait_until};
@@ -24,6 +24,13 @@ async fn unreadable_entries_are_named_and_the_rest_is_settled() {
     assert!(refused_files[3]["reason"].as_str().unwrap().contains("exceeds"));
     assert_eq!(report["groups"][0]["group"], group.ledger.group().to_string());
     operator.run_command("settle files/valid.json absent --json").await.expect_json(1);
+}
+
+#[tokio::test]
+async fn statement_with_a_byte_order_mark_is_settled() {
+    let (operator, statement) = (Operator::create().await, Statement::from_genesis(create_genesis(0)));
+    operator.write_file("marked.json", format!("\u{feff}{}\r\n", Proof::Statement(Box::new(statement)).to_json()));
+    assert!(operator.run_text("settle marked.json").await.starts_with("Settled groups: 1"));
 }
 
 #[tokio::test]

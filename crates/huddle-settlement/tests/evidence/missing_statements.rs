@@ -214,6 +214,16 @@ fn open_stall_is_stale_for_a_replacement_until_it_shows_that_tickets_block() {
 }
 
 #[test]
+fn old_closing_statement_is_stale_for_a_replacement_unless_it_shows_the_block() {
+    let terms = Terms { ended_at_ms: Some(1), ..create_vendor_terms() };
+    for (is_blocked, expected_ids) in [(false, vec![SourceId::Vendor(terms.vendors[0].key)]), (true, vec![])] {
+        let mut stall = open_stall(0);
+        block_ticket(&mut stall, if is_blocked { 0 } else { 1 });
+        assert_eq!(compute_leftover(&[&close_group(&mut stall, FOUNDER)], &terms), Ok((50, expected_ids)));
+    }
+}
+
+#[test]
 fn closed_copy_of_the_till_does_not_complete_the_history_that_is_open() {
     let mut stall = open_stall(0);
     let mut copy = stall.clone();

@@ -6,6 +6,12 @@ use jiff::{SignedDuration, Timestamp};
 
 use crate::spreadsheet::format_time;
 
+/// Returns the earliest export time of a closing statement that `reissue` accepts as a vendor's latest. Nothing in that
+/// file shows the block, and the vendor may have opened a stall since. An hour allows for collecting the files.
+pub fn compute_earliest_fresh_time() -> TimestampMs {
+    (Timestamp::now() - SignedDuration::from_hours(1)).as_millisecond().try_into().unwrap_or(0)
+}
+
 /// Parses the value of `--ended-at`.
 pub fn parse_time(text: &str) -> Result<TimestampMs, &'static str> {
     (text.parse::<Timestamp>().ok().and_then(|time| time.as_millisecond().try_into().ok()))
