@@ -78,3 +78,7 @@ are open by a choice of automatic recovery over P1.
 - **Before the first vote** and **two old devices** are weaker. A fix would ask only after an interrupted join or a return to an old device, and the second fix accepted such a cost.
   Their attempts failed on tests that require recovery with no user, not on safety.
 - **Backups of 0.1.0** had a working fix, which was undone for its cost: `confirm-upgrade` on `n - q + 1` voters, once per group.
+
+## Backups of 0.1.0, closed in 0.5.0
+
+Their groups are [archives](../archives.md), and order nothing: `version_2_backups_of_a_whole_quorum_order_nothing`.

@@ -82,6 +82,17 @@ async fn new_group_is_selected_by_default_and_by_the_name_of_an_archive() {
 }
 
 #[tokio::test]
+async fn repeated_command_does_not_pay_again_in_the_group_that_follows_an_archive() {
+    let fixture = Fixture::unpack(&["v4.1"]).await;
+    let (ann, ben) = (fixture.0.start_phone("Ann").await, fixture.0.start_phone("Ben").await);
+    ann.run_json(&["create", "Camp", "--name", "Ann", "--credit-limit", "40"]).await;
+    ben.run_json(&["join", &ann.run_text(&["invite"]).await, "--name", "Ben"]).await;
+    ben.expect_error(&["pay", "Ann", "4", "--id", "pending"], "ambiguous_group").await;
+    ben.run_json(&["pay", "Ann", "1"]).await;
+    ann.wait_for_selected_balance(100).await;
+}
+
+#[tokio::test]
 async fn archive_is_deleted_only_with_consent_and_tickets_keep_their_value() {
     let fixture = Fixture::unpack(&["v4.1"]).await;
     // A voter, a leaver, a till, customers with refunded and pending purchases, and a join that was never answered.

@@ -166,9 +166,7 @@ impl Node {
             if existing.is_in_progress() {
                 end_sleep(&group)?;
             }
-            // Release 0.1 stored a purchase as a transfer.
-            let is_transfer = existing.request == request.clone().into_plain_form();
-            return group.submit_async(id, if is_transfer { existing.request } else { request }).await;
+            return group.submit_async(id, request).await;
         }
         if let Some(vendor) = &code.genesis.extension.vendor {
             self.device.context.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
