@@ -95,7 +95,9 @@ private suspend fun testKitty(network: Network) {
 
     zoe.applyRequest(Request.Dissolve)
     pollValue { ann.listMembers().singleOrNull { it.hasDissolveVote } }
-    ann.applyRequest(Request.AppointHost(zoe.getStatus().key))
+    val appointment = Request.AppointHost(zoe.getStatus().key)
+    assertFails("invalid_argument") { ann.submitRequestByName("host", appointment, listOf("Bea")) }
+    ann.waitUntilApplied(ann.submitRequestByName("host", appointment, listOf("zoë 🎪")).id)
     assertEquals(listOf(true, true), ann.listMembers().map { it.isHost })
     ann.applyRequest(Request.Dissolve)
     val statement = pollValue { zoe.exportStatement().takeIf { it.isClosed } }

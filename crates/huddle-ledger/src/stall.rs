@@ -40,7 +40,7 @@ impl Ledger {
     }
 
     /// Returns whether the account of `key` holds a stall's takings, and can pay nothing but refunds.
-    pub fn holds_vendor_takings(&self, key: &PublicKey) -> bool {
+    pub fn holds_locked_takings(&self, key: &PublicKey) -> bool {
         *key == self.genesis.founder && self.genesis.locks_takings_of(AccountId(0))
     }
 

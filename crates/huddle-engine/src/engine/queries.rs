@@ -104,7 +104,7 @@ impl Engine {
     }
 
     fn compute_available_funds(&self, final_balance: i64) -> Amount {
-        if self.ledger.holds_vendor_takings(&self.key) {
+        if self.ledger.holds_locked_takings(&self.key) {
             return 0;
         }
         self.ledger.genesis().credit_limit.saturating_add_signed(final_balance)

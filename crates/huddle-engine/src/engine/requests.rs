@@ -183,7 +183,7 @@ impl Engine {
                 let pending = self.outbox.iter_operations(self.get_final_nonce());
                 self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
             }
-            Request::TopUp { top_up } if self.ledger.holds_vendor_takings(&top_up.deposit.payee) => {
+            Request::TopUp { top_up } if self.ledger.holds_locked_takings(&top_up.deposit.payee) => {
                 let cause = "its account opened this stall and holds its takings, so it cannot spend a top-up";
                 return Err(Error::for_parameter("top_up")(cause).into());
             }

@@ -129,7 +129,7 @@ impl Engine {
             .filter(|held| genesis.accepts_ticket(&held.bearer.ticket))
             .filter(|held| chosen.is_none_or(|key| key == held.bearer.ticket.key))
             .collect();
-        let can_apply = !self.ledger.holds_vendor_takings(&self.key)
+        let can_apply = !self.ledger.holds_locked_takings(&self.key)
             && self.ledger.get_account(transfer.payee).is_some_and(|payee| self.ledger.can_be_paid(payee, transfer));
         let shortfall = Amount::try_from(i128::from(transfer.amount) - balance.max(0)).unwrap_or(0);
         if usable.is_empty() || shortfall == 0 || !can_apply {
