@@ -1,5 +1,7 @@
 # A replaced device vouched in a renewal
 
+**Fixed in format version 5**: see the last section.
+
 Found by the ordering tester, a model. A member moved, paid, and went back to the first device. The other member restored a backup from before the move, and their renewal reversed the payment.
 
 **Cause.** A counter vouches only for its own device, so the first device counted as intact.
@@ -48,10 +50,10 @@ its own key. The other side halts once it has verified a proof.
   other side, as after one uncertified payment under backups of 0.1.0, or if that side no longer trusts its signers. A halted node discovers no new unicast peers. `settle` cannot see
   a reversal in the files of one side.
 
-**Still open.** In each case two executions leave the same stores and counters on the devices that meet, and these hear only each other. So any rule decides both alike. The first needs
+**Open after the fourth fix.** In each case two executions leave the same stores and counters on the devices that meet, and these hear only each other. So any rule decides both alike. The first needs
 a renewal with no user (REC-7). In the second a renewal reverses a payment (P1).
 
-| Case | First execution | Second execution adds | Test that compares the bytes |
+| Case | First execution | Second execution adds | Test that compared the bytes |
 | --- | --- | --- | --- |
 | Out of range | Ann runs and hears nobody. Ben starts a backup on a new device. | Meanwhile a copy of Ann renews with Ben's first device and pays, and both are lost. | `running_device_and_a_backup_hold_the_same_bytes_whether_or_not_a_replacement_paid_out_of_range` |
 | Before the first vote | Ben stops as he is admitted. Ann moves, and Ben starts. | While he is off, a copy of him renews with Ann's first device and is paid, and both are lost. | `stopped_newcomer_and_a_backup_hold_the_same_bytes_whether_or_not_its_replacement_was_paid` |
@@ -82,3 +84,10 @@ are open by a choice of automatic recovery over P1.
 ## Backups of 0.1.0, closed in 0.5.0
 
 Their groups are [archives](../archives.md), and order nothing: `version_2_backups_of_a_whole_quorum_order_nothing`.
+
+**Fifth fix: a threshold.** Each voter id vouches for one renewal, and a renewal without a majority of them needs `confirm-device` from every intact voter:
+[the design](../renewal-threshold.md). It replaces the second and third fixes. Stores of 0.1.0 are archives and never vote, which closes that case.
+
+- **Tests.** The three expected failures above pass, and `no_two_sets_of_devices_vouch_without_a_confirmation` states the invariant. The tests that compared bytes are deleted.
+- **Cost.** One command after a move without `retire-device` in a group of two, also if the other phone has been running.
+- **Limit.** A false confirmation, or a copy of the state directory, can still reverse payments.

@@ -103,7 +103,7 @@ impl HuddleNode {
         self.0.confirm_upgrade().map_err(convert_error)
     }
 
-    /// Answers the notice `device_unconfirmed`. Call it only once the user has said that no other device has replaced this one.
+    /// Answers the notice `device_unconfirmed`. Call it only once the user has agreed with that notice's message.
     pub fn confirm_device(&self) -> Result<()> {
         self.0.confirm_device().map_err(convert_error)
     }

@@ -130,10 +130,10 @@ enum Command {
     /// Tickets from release 0.1 need this once. Confirming a backup can spend a ticket twice.
     #[command(after_help = "Example:\n  huddle confirm-upgrade")]
     ConfirmUpgrade,
-    /// Confirm that no other device has replaced this one, when a group's status asks for it
+    /// Let a group recover from lost stores, when its status asks for this
     ///
-    /// Run it only if you have not used the group on another device since it last ran on this one. Confirming a replaced
-    /// device can reverse final payments.
+    /// Run it only if you have used the group on no other device since it last worked on this one, and the former devices of
+    /// the members that the status names will never run it again. Otherwise it can reverse final payments.
     #[command(after_help = "Example:\n  huddle confirm-device")]
     ConfirmDevice,
     /// Give up this device's votes, before its data directory moves to another device
