@@ -146,7 +146,7 @@ impl Node {
 /// sales that this device lacks, and an earlier statement would hide that its final one is missing.
 fn is_own_stall_without_sales(engine: &Engine, _: Instant) -> huddle_engine::Result<bool> {
     let is_vendor_staff = engine.get_vendor_key().is_some() && engine.get_own_stall_issuer().is_some();
-    if !is_vendor_staff || engine.get_phase() != Phase::Dissolved {
+    if !is_vendor_staff || !matches!(engine.get_phase(), Phase::Dissolved | Phase::Archived) {
         return Ok(false);
     }
     let mut cursor = 0;
