@@ -19,8 +19,7 @@
   till may only be out of range, which would bring back bug 294.
 - **Test.** `staff_of_a_lost_till_open_no_stall_that_omits_it`.
 - **Cost.** Staff open a second counter only in range of the first, and that adds a barrier entry to its log.
-- **Still open.** The check is skipped if the device has a branch of its own, because `reopen` would leave that one unnamed. Naming both needs another genesis
-  format, which 0.4.0 could not read. `new_stall_names_both_an_own_stall_and_that_of_a_lost_till` is expected to fail.
+- **Limit.** The check was skipped if the device had a branch of its own, because `reopen` would have left that one unnamed.
 
 ## Regression: former staff that buy as customers
 
@@ -29,3 +28,10 @@
 - **Cause.** The check for a lost till took the customer for staff without a vote.
 - **Fix.** That of the regression of bug 705: such a stall has ended on the device.
 - **Test.** `former_staff_that_is_a_customer_opens_a_new_stall_without_the_till`.
+
+## Closed in 0.5.0
+
+- **Fix.** Each statement names every stall that its device knows, so no choice of a predecessor hides one. Settlement expects the union. The ranking and
+  the wait for a silent till are gone. See [known stalls](../known-stalls.md).
+- **Tests.** `new_stall_names_both_an_own_stall_and_that_of_a_lost_till`, `new_stall_names_two_lost_stalls_that_do_not_name_each_other_after_a_move`,
+  `every_stall_in_the_union_of_the_known_stalls_is_expected`, and the seeded sequences of `stall_chain.rs`.

@@ -12,6 +12,6 @@
 - **Cost.** Staff without a vote name a lost till's stall only with `stall reopen`.
 - **The wallet** had the same mistake: on A's till it hid A's code, and sent a block order only to B. It now treats A as open while the till votes there with a
   quorum. The test is "a working till blocks a ticket at its own stall after joining the stall that reopened it".
-- **Still open.** After `stall reopen`, `stall open` on A's till continues from B if the till votes in B or B has ended. The chain still reaches A and B. No fix
-  was tried: the device cannot tell whether A is still in use, and the seeded sequences require that choice after a takeover.
-  `working_till_returns_its_stall_after_the_successor_has_dissolved` is expected to fail.
+- **Closed in 0.5.0.** After `stall reopen`, `stall open` on A's till continued from B if the till voted in B or B had ended. The device now records its
+  current stall, and joining B does not change that while it runs A. Only its own `reopen` retires a stall that takes payments. See
+  [known stalls](../known-stalls.md). The test is `working_till_returns_its_stall_after_the_successor_has_dissolved`.

@@ -19,11 +19,12 @@
 - **Limit.** A file that a node of 0.4.0 or earlier exported has no mark, and counts as an old statement of the staff.
 - **Test.** `ticket_evidence_of_staff_counts_as_the_statement_only_if_it_is_closed`.
 
-## Still open: the closing statement of former staff
+## The closing statement of former staff
 
 - **Found by** the same tester.
 - **Symptom.** Staff left and bought as a customer. With only that device's closing statement, `settle` pays the sales but exits with status 3, and `reissue` refuses. 0.4.0 accepted it.
 - **Cause.** The state holds only an account's last role.
-- **Not fixed.** Recording earlier roles changes the ledger's format. Accepting any closed file would let a customer's file hide a vendor's later stall, which is worse than a refusal.
-  A statement of current staff, or `reissue --lost-stall`, resolves it.
-- **Test.** `closing_statement_of_former_staff_that_is_a_customer_counts_as_the_vendors` is expected to fail.
+- **Fix.** In version 5 a file is the vendor's exactly if the vendor's key signed it, and a store keeps that key after a leave. See
+  [final statements](../final-statements.md).
+- **Limit.** Files of older groups keep the rule by role. A device that deleted the stall before it returned as a customer has no key.
+- **Tests.** `file_is_the_vendors_exactly_if_the_vendors_key_signed_it` and `closing_statement_of_former_staff_that_is_a_customer_has_the_vendors_signature`.

@@ -49,6 +49,10 @@ pub struct GroupList {
     pub groups: Vec<Status>,
     /// The groups whose store could not be opened.
     pub unavailable: Vec<UnavailableGroup>,
+    /// The groups in which another device of this key may have used submission ids that this one has yet to fetch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub unsynced: Vec<GroupId>,
 }
 
 /// A group whose store could not be opened.

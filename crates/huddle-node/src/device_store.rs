@@ -73,7 +73,7 @@ impl DeviceStore {
         };
         let (mut export, exported_rows) = Replica::open_export(data_directory.join(EXPORT_FILE_NAME));
         let (mut tables, mut exported_tables) = (Tables::from_rows(&rows), Tables::from_rows(&exported_rows));
-        let imported_rows = Vec::from_iter(exported_rows.into_iter().filter_map(|row| tables.merge_row(row)));
+        let imported_rows = tables.import_rows(exported_rows);
         if let Ok(primary) = &mut primary {
             primary.queue_rows(&imported_rows);
             rows.extend(imported_rows);

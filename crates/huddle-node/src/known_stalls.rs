@@ -29,10 +29,13 @@ impl KnownStalls {
     }
 
     /// Lists the current stall, then those without a successor, then the others. Within each part the newest is first.
+    /// A stall without a genesis record precedes all until it has a successor, because no statement can list it.
     pub fn list_ids(&self) -> Vec<GroupId> {
         let mut ids = Vec::from_iter(self.records.keys().copied());
         ids.sort_by_cached_key(|&id| {
-            (Some(id) != self.current_id, self.has_successor(id), Reverse(self.records[&id].created_ms))
+            let (record, has_successor) = (&self.records[&id], self.has_successor(id));
+            let is_reported = has_successor || record.genesis.is_some();
+            (is_reported, Some(id) != self.current_id, has_successor, Reverse(record.created_ms))
         });
         ids
     }

@@ -10,7 +10,7 @@ use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name
 use tokio::sync::Mutex;
 
 use super::format::format_account;
-use super::group_selection::{is_selected_by_id, select_group};
+use super::group_selection::{find_unsynced_group, is_selected_by_id, select_group};
 use super::history::NOT_CURRENT_NOTICE;
 use super::output::{Output, build_error};
 use super::submission::POLL_INTERVAL;
@@ -37,6 +37,8 @@ pub struct GroupContext {
     pub status: Status,
     /// The groups that the same command may have selected earlier. It is empty if `--group` is an id.
     pub other_groups: Vec<(GroupId, GroupClient)>,
+    /// One of `other_groups` that cannot tell yet whether an id was used in it, and that `--group` does not exclude.
+    pub unsynced_group: Option<GroupId>,
     /// Whether `--group` is absent or a name, and so may have meant another group earlier.
     pub is_selection_implicit: bool,
     pub currency: Currency,
@@ -69,6 +71,9 @@ impl Context {
         if group.is_selection_implicit {
             let other_ids = list.groups.iter().map(|status| status.group_id).filter(|&id| id != group.status.group_id);
             group.other_groups = other_ids.map(|id| (id, client.select_group(id))).collect();
+            let has_name =
+                |other: &Status| selector.is_none_or(|name| are_names_confusable(&other.settings.name, name));
+            group.unsynced_group = find_unsynced_group(&list, group.status.group_id, has_name);
         }
         Ok(group)
     }
@@ -81,6 +86,7 @@ impl GroupContext {
             client: client.select_group(status.group_id),
             status,
             other_groups: Vec::new(),
+            unsynced_group: None,
             is_selection_implicit: false,
             currency,
             output: context.output,

@@ -13,7 +13,17 @@ pub fn is_selected_by_id(group_id: GroupId, selector: Option<&str>) -> bool {
     selector.is_some_and(|prefix| prefix.len() >= MIN_GROUP_PREFIX_LENGTH && group_id.to_string().starts_with(prefix))
 }
 
-fn get_vendor(status: &Status) -> Option<PublicKey> {
+/// Returns a group other than `selected_id` that satisfies `is_candidate` and may lack another device's submissions.
+pub fn find_unsynced_group(
+    list: &GroupList,
+    selected_id: GroupId,
+    is_candidate: impl Fn(&Status) -> bool,
+) -> Option<GroupId> {
+    let ids = list.groups.iter().filter(|status| is_candidate(status)).map(|status| status.group_id);
+    ids.filter(|&id| id != selected_id).find(|id| list.unsynced.contains(id))
+}
+
+pub fn get_vendor(status: &Status) -> Option<PublicKey> {
     status.stall.as_ref()?.vendor
 }
 

@@ -185,10 +185,24 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
         );
         return Err(build_error("ambiguous_group", message));
     }
+    if let Some(unsynced_id) = group.unsynced_group
+        && !group.client.has_submission(id, request).await?
+    {
+        let advice = format!("pass `--group {:.8}` to submit here", group.status.group_id);
+        return Err(build_unsynced_error(id, unsynced_id, &advice));
+    }
     Ok(())
 }
 
 /// An id is unique only within its group, so the advice names `group_id` unless the command's arguments determine it.
+pub fn build_unsynced_error(id: &SubmissionId, unsynced_id: GroupId, advice: &str) -> anyhow::Error {
+    let message = format!(
+        "another device may have made submission {id} in group {unsynced_id:.8}, which has not caught up on this one; retry \
+         once it has, or {advice}"
+    );
+    build_error("ambiguous_group", message)
+}
+
 pub fn describe_unknown_outcome(id: &SubmissionId, group_id: Option<GroupId>) -> String {
     let group_option = group_id.map(|group_id| format!(" --group {group_id:.8}")).unwrap_or_default();
     format!("submission {id} may still complete, so retry only with `--id {id}{group_option}`")
@@ -198,7 +212,7 @@ pub fn describe_unknown_outcome(id: &SubmissionId, group_id: Option<GroupId>) ->
 pub struct SubmitOptions {
     /// Idempotency key: repeating the command with the same id, in the same group, has no further effect [default: random]
     #[arg(long)]
-    id: Option<SubmissionId>,
+    pub id: Option<SubmissionId>,
     #[command(flatten)]
     pub wait: WaitOptions,
 }

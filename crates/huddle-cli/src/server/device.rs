@@ -39,7 +39,7 @@ async fn set_clock_offset(State(node): State<Node>, Json(offset): Json<ClockOffs
 /// List the node's groups
 #[utoipa::path(get, path = "/v1/groups", tag = "node", responses((status = OK, body = GroupList)))]
 async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
-    let mut list = GroupList::default();
+    let mut list = GroupList { unsynced: node.list_unsynced_groups(), ..GroupList::default() };
     for group in node.list_groups() {
         match group.get_status() {
             Ok(status) => list.groups.push(status),

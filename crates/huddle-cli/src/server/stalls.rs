@@ -17,6 +17,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(open_stall))
         .routes(routes!(reopen_stall))
         .routes(routes!(list_previous_stalls))
+        .routes(routes!(list_known_stalls))
         .routes(routes!(create_price_code))
         .routes(routes!(read_sales))
         .routes(routes!(preview_code))
@@ -52,6 +53,18 @@ async fn list_previous_stalls(
     SelectedGroup(group): SelectedGroup,
 ) -> ApiResult<Json<Vec<GroupId>>> {
     Ok(Json(node.list_previous_stalls(&group)?))
+}
+
+/// List the ids of the vendor's other stalls of whose staff this device is or was
+///
+/// The device's statements name them, so settlement expects a statement of each. The list includes deleted stalls.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/known-stalls", tag = "stalls", params(GroupPath),
+    responses((status = OK, body = Vec<String>)))]
+async fn list_known_stalls(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+) -> ApiResult<Json<Vec<GroupId>>> {
+    Ok(Json(node.list_known_stalls(&group)?))
 }
 
 /// Runs `open_group` on the blocking pool, because it can wait for a quorum, and returns the stall's status.

@@ -10,6 +10,7 @@ mod festival;
 mod full_disk;
 mod intent;
 mod issuing;
+mod moved_ids;
 mod operator_files;
 mod partial_views;
 mod requests;

@@ -35,6 +35,8 @@ pub(crate) enum Row {
     DoubleDrawProof(Box<DoubleDrawProof>),
     /// The statement which shows that the group gave ticket value back, or that it closed without a sale.
     Evidence(GroupId, String),
+    /// The group has run on another device, whose later submissions this store lacks.
+    ImportedGroup(GroupId),
 }
 
 /// What a restore of the data directory must not take back from a ticket.
@@ -72,6 +74,7 @@ pub(crate) struct Tables {
     revocations: BTreeMap<TicketKeys, TicketRevocation>,
     proofs: BTreeMap<TicketKeys, DoubleDrawProof>,
     evidence: BTreeMap<GroupId, String>,
+    imported_groups: BTreeSet<GroupId>,
 }
 
 impl Row {
@@ -96,6 +99,7 @@ impl Row {
             Self::Revocation(revocation) => codec::encode(&(6u8, revocation.issuer, revocation.key)),
             Self::DoubleDrawProof(proof) => codec::encode(&(7u8, proof.ticket.issuer, proof.ticket.key)),
             Self::Evidence(group_id, _) => codec::encode(&(8u8, group_id)),
+            Self::ImportedGroup(group_id) => codec::encode(&(9u8, group_id)),
         }
     }
 }
@@ -177,6 +181,7 @@ impl Tables {
                 replace_value(&mut self.proofs, (proof.ticket.issuer, proof.ticket.key), proof)
             }
             Row::Evidence(group_id, statement) => replace_value(&mut self.evidence, *group_id, statement),
+            Row::ImportedGroup(group_id) => self.imported_groups.insert(*group_id),
         }
     }
 
@@ -192,7 +197,7 @@ impl Tables {
                 *record = merged;
                 true
             }
-            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) | Row::ImportedGroup(_) => true,
             Row::Stall(group_id, record) => {
                 self.stalls.get(group_id).is_none_or(|own| own.genesis.is_none() && record.genesis.is_some())
             }
@@ -207,6 +212,20 @@ impl Tables {
         (is_later && self.insert_row(&row)).then_some(row)
     }
 
+    /// Merges the `rows` of the export, and returns those that have changed. A group or a submission that only the export
+    /// has shows that the group has run on another device.
+    pub(super) fn import_rows(&mut self, rows: Vec<Row>) -> Vec<Row> {
+        let mut changed_rows = Vec::new();
+        for row in rows {
+            let Some(row) = self.merge_row(row) else { continue };
+            if let Row::GroupVendor(group_id, _) | Row::Submission(group_id, _) = row {
+                changed_rows.extend(self.merge_row(Row::ImportedGroup(group_id)));
+            }
+            changed_rows.push(row);
+        }
+        changed_rows
+    }
+
     /// Also returns those of the tickets whose secrets a restore has removed.
     pub fn get_ticket_records(&self) -> &BTreeMap<PublicKey, TicketRecord> {
         &self.tickets
@@ -216,6 +235,10 @@ impl Tables {
     pub fn iter_submission_groups(&self, fingerprints: &[SubmissionFingerprint]) -> impl Iterator<Item = GroupId> {
         let has_match = |recorded: &BTreeSet<_>| fingerprints.iter().any(|fingerprint| recorded.contains(fingerprint));
         self.submissions.iter().filter(move |(_, recorded)| has_match(recorded)).map(|(&group_id, _)| group_id)
+    }
+
+    pub fn is_group_imported(&self, group_id: GroupId) -> bool {
+        self.imported_groups.contains(&group_id)
     }
 
     pub fn is_tag_withdrawn(&self, group_id: GroupId, tag: EntryTag) -> bool {

@@ -1,9 +1,11 @@
 //! The steps that a user takes after an upgrade, and around a move to another device.
 
 use huddle_engine::Engine;
+use huddle_types::GroupId;
 
 use super::Node;
 use crate::error::Result;
+use crate::group::Group;
 
 impl Node {
     /// Confirms that the data directory from an earlier release is the latest copy and not a backup. That makes its
@@ -23,6 +25,16 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Lists the groups in which another device of this key may have made submissions that this one has yet to fetch.
+    /// Until then it cannot tell whether an id was used there.
+    pub fn list_unsynced_groups(&self) -> Vec<GroupId> {
+        let is_unsynced = |group: &Group| {
+            let is_imported = self.device.context.store.lock_tables().is_group_imported(group.get_id());
+            group.read(|engine, _| Ok(engine.may_lack_submissions(is_imported))).unwrap_or(false)
+        };
+        self.list_groups().into_iter().filter(is_unsynced).map(|group| group.get_id()).collect()
     }
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group

@@ -171,6 +171,19 @@ async fn new_stall_names_the_latest_one_across_missing_records() {
     }
 }
 
+/// Release 0.4 kept no genesis record of a deleted stall, so only `previous_group` can name it.
+#[tokio::test]
+async fn new_stall_names_one_that_release_0_4_deleted_and_lists_the_current_one() {
+    let (mut till, code, _) = open_vendor_stall();
+    let (current_id, deleted_id) = (till.get_group().get_id(), GroupId([7; 32]));
+    dissolve_group(&till.get_group()).await;
+    let file_name = format!("data/{}.{deleted_id}.stall", code.genesis.extension.vendor.unwrap().key);
+    fs::write(till.directory.path().join(file_name), "\n1\ntrue\n").unwrap();
+    till.restart_node(LOOPBACK_UNICAST);
+    let stall = open_stall(&till);
+    assert_eq!((get_previous_group(&stall), export_known_stalls(&stall)), (Some(deleted_id), [current_id].into()));
+}
+
 #[tokio::test]
 async fn stall_whose_store_is_temporarily_inaccessible_is_not_replaced() {
     let (mut till, code, _) = open_vendor_stall();

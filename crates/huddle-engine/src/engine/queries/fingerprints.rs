@@ -15,6 +15,15 @@ fn hash_id(id: &str) -> [u8; 6] {
 }
 
 impl Engine {
+    /// Returns whether there is evidence that another store of this key made submissions that this one has yet to fetch.
+    /// A restored store is such evidence only if it `is_from_other_device`, because a device records its own ids.
+    pub fn may_lack_submissions(&self, is_from_other_device: bool) -> bool {
+        // An archived customer also has unknown entries, but its intact store holds all that it has submitted.
+        let has_unknown_entries = self.has_unknown_entries() && (!self.is_customer() || self.signer.is_restored);
+        !self.is_archive()
+            && (has_unknown_entries || is_from_other_device && self.may_lack_signed_entries() && !self.has_ended())
+    }
+
     /// Returns the hash of each submission's id, and the tag of each entry that a lost store executed.
     pub fn list_submission_fingerprints(&self) -> Result<BTreeSet<[u8; 6]>> {
         let mut ids = self.store.list_labels()?;
