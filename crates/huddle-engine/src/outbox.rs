@@ -325,9 +325,9 @@ impl Outbox {
         self.by_nonce.split_off(&first_nonce).into_values().for_each(|index| self.revoke_nonce(index));
     }
 
-    /// Takes back request `id`, which has not left the device, and the nonces that follow its own. Returns whether it
+    /// Takes back request `id`, which is not durable and has not left the device, and the nonces that follow its own. Returns whether it
     /// was pending.
-    pub fn withdraw_request(&mut self, id: &SubmissionId) -> bool {
+    pub fn discard_request(&mut self, id: &SubmissionId) -> bool {
         let Some(&index) = self.by_id.get(id) else { return false };
         let sent_draw_ends = self.sent_draw_ends.clone();
         if let Some(Submission { state: State::Signed { assignment, .. }, .. }) = self.take_submission(index) {

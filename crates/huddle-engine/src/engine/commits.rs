@@ -47,9 +47,9 @@ impl UnsyncedIds {
 pub(super) struct Commits {
     /// New submissions, which clients do not see yet.
     pub queued: UnsyncedIds,
-    /// Failed submissions, which clients still see as pending.
+    /// Withdrawn and failed submissions, whose new state clients do not see yet.
     pub failed: UnsyncedIds,
-    /// Holds each failure before the commit that lets clients see it.
+    /// Holds each withdrawal before the commit that lets clients see it.
     pub failure_store: Option<Box<dyn FailureStore>>,
     /// Why the store is not writable.
     pub error: Option<StoreError>,
@@ -164,7 +164,7 @@ impl Engine {
         if self.now > started_at {
             self.commits.last_duration = self.now - started_at;
         }
-        self.store.finish_commit().inspect_err(|error| self.withdraw_queued_submissions(error))?;
+        self.store.finish_commit().inspect_err(|error| self.discard_queued_submissions(error))?;
         (self.commits.last_synced_event, self.commits.has_unsynced_purchase) = (self.local.last_event, false);
         if self.commits.queued.remove_covered() | self.commits.failed.remove_covered() {
             self.notifications.push_back(Notification::SubmissionsSynced);
@@ -183,9 +183,9 @@ impl Engine {
     }
 
     /// Refuses the new submissions of a commit that failed, unless the disk or an own event may hold them.
-    fn withdraw_queued_submissions(&mut self, error: &StoreError) {
+    fn discard_queued_submissions(&mut self, error: &StoreError) {
         if *error == StoreError::DiskFull && self.commits.last_synced_event == self.local.last_event {
-            self.commits.queued.0.retain(|id, _| !self.outbox.withdraw_request(id));
+            self.commits.queued.0.retain(|id, _| !self.outbox.discard_request(id));
         }
     }
 

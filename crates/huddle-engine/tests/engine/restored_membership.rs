@@ -1,11 +1,14 @@
 //! A member that joins, pays and leaves, loses its store, and first syncs from a neighbor that lags.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use huddle_engine::{Engine, EntryKind, MemberState, MembershipRequest, PageQuery, Phase, Request, SubmissionState};
+use huddle_engine::{
+    Engine, EntryKind, FailureStore, MemberState, MembershipRequest, PageQuery, Phase, Request, SubmissionState,
+};
 use huddle_store::MemoryDisk;
-use huddle_types::{Admission, Invite, Position};
+use huddle_types::{Admission, EntryTag, Invite, Position};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -408,4 +411,64 @@ fn backup_without_a_ledger_does_not_execute_a_cancelled_leave() {
     scenario.restore_backup(backup);
     scenario.assert_outcome(true);
     assert_eq!(scenario.get_withdrawn_request(), Some(MembershipRequest::Leave));
+}
+
+#[test]
+fn member_with_only_its_key_reads_no_submitted_entries_until_it_has_its_history() {
+    let mut scenario = Scenario::with_member();
+    scenario.complete_payment("earlier");
+    scenario.wipe_store(false);
+    let read_entries = |scenario: &Scenario| {
+        let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+        scenario.network.devices[MEMBER].engine.read_submitted_entries(query)
+    };
+    assert_eq!(read_entries(&scenario).unwrap_err().get_code(), "log_unavailable");
+    scenario.wait_until(|scenario| read_entries(scenario).is_ok());
+    assert!(read_entries(&scenario).unwrap().entries.iter().any(|entry| entry.reference == "earlier"));
+}
+
+#[derive(Clone, Default)]
+struct WithdrawnTags(Arc<Mutex<Vec<EntryTag>>>);
+
+impl FailureStore for WithdrawnTags {
+    fn save_tag(&self, tag: EntryTag) -> std::io::Result<()> {
+        self.0.lock().unwrap().push(tag);
+        Ok(())
+    }
+
+    fn contains_tag(&self, tag: EntryTag) -> std::io::Result<bool> {
+        Ok(self.0.lock().unwrap().contains(&tag))
+    }
+}
+
+#[test]
+fn backup_does_not_sign_a_payment_again_that_was_withdrawn_after_it_was_signed() {
+    let (mut scenario, tags) = (Scenario::with_member(), WithdrawnTags::default());
+    let get_view =
+        |scenario: &Scenario| scenario.network.devices[MEMBER].engine.get_submission(&"rent".parse().unwrap());
+    let start_backup = |scenario: &mut Scenario, backup: &MemoryDisk| {
+        scenario.restore_backup(backup.create_copy());
+        scenario.network.devices[MEMBER].engine.set_failure_store(Box::new(tags.clone())).unwrap();
+    };
+    // The payment is signed and never sent, and a `Leave` of another store takes its nonce.
+    scenario.network.devices[MEMBER].engine.sleep(scenario.network.now).unwrap();
+    scenario.wait_for_phase(Phase::Asleep);
+    let unpaid_backup = scenario.create_backup();
+    scenario.network.devices[MEMBER].engine.wake(scenario.network.now).unwrap();
+    scenario.submit_payment("rent");
+    let signed_backup = scenario.create_backup();
+    scenario.restore_backup(unpaid_backup);
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+
+    start_backup(&mut scenario, &signed_backup);
+    scenario.wait_until(|scenario| get_view(scenario).unwrap().is_withdrawn);
+    scenario.wipe_store(true);
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+
+    start_backup(&mut scenario, &signed_backup);
+    scenario.wait_until(|scenario| !get_view(scenario).unwrap().is_in_progress());
+    assert_eq!(get_view(&scenario).unwrap().reason.as_deref(), Some("store_restored"));
+    scenario.assert_outcome(true);
 }

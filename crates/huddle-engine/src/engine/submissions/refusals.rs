@@ -26,6 +26,9 @@ impl Engine {
     /// know is refused as `store_restored`. The withdrawals that the store already holds are added first.
     pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
         self.commits.failure_store = Some(failure_store);
+        if self.signer.is_restored {
+            self.outbox.list_indices().into_iter().try_for_each(|index| self.refuse_withdrawn_request(index))?;
+        }
         let mut withdrawals = self.outbox.get_withdrawals().iter_unresolved();
         Ok(withdrawals.try_for_each(|(_, withdrawal)| self.save_withdrawn_tag(&withdrawal.client))?)
     }
@@ -39,7 +42,7 @@ impl Engine {
         Ok(())
     }
 
-    /// Refuses the new submission `index` if another store of this device has withdrawn it.
+    /// Refuses submission `index` if another store of this device has withdrawn it.
     pub(super) fn refuse_withdrawn_request(&mut self, index: SubmissionIndex) -> StoreResult<()> {
         if let Some((failure_store, client)) = self.commits.failure_store.as_ref().zip(self.outbox.get_request(index))
             && failure_store.contains_tag(client.compute_tag())?
@@ -85,6 +88,7 @@ impl Engine {
     fn can_order_void(&self, index: SubmissionIndex) -> bool {
         let is_voter_audible = self.get_roster_last_heard().is_some_and(|time| self.now < time + PRESENCE_TIMEOUT);
         self.recovery.is_ready
+            && self.is_radio_on()
             && !self.progress.is_stalled(self.now)
             && (is_voter_audible || self.is_sole_voter())
             && self.get_own_account().is_some_and(|account| account.is_open())

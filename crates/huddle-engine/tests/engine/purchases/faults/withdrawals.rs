@@ -141,25 +141,28 @@ fn withdrawn_purchase_fails_once_the_stall_is_dissolved() {
     assert_eq!(stall.get_customer().list_failed_submissions().unwrap().len(), 1);
 }
 
-/// Bug 730. The ids arrive one by one, at each moment of the catch-up.
+/// Bug 730. The ids arrive together, at each moment of the catch-up.
 #[test]
 fn paid_ids_that_are_repeated_concurrently_after_a_wipe_all_read_applied() {
     let ids = Vec::from_iter((0..12).map(|index| format!("order-{index}")));
-    for interval_ms in [0, 2, 5, 10, 20, 50] {
+    for delay_ms in (0..200).step_by(5) {
         let mut stall = open_stall();
-        for id in &ids {
+        for (index, id) in ids.iter().enumerate().rev() {
+            if index == 0 {
+                // An export requests a checkpoint. The first id to be repeated follows it, so its result arrives first.
+                stall.network.devices[0].engine.export_statement(stall.network.now).unwrap();
+                stall.network.run_for(Duration::from_secs(30));
+            }
             stall.try_purchase(id, 100).unwrap();
             assert_eq!(stall.wait_for_result(id), "applied");
         }
-        stall.network.devices[0].engine.export_statement(stall.network.now).unwrap();
-        stall.network.run_for(Duration::from_secs(30));
         stall.wipe_customer();
+        stall.network.run_for(Duration::from_millis(delay_ms));
         for id in &ids {
-            stall.try_purchase(id, 100).unwrap_or_else(|error| panic!("{id}, interval_ms = {interval_ms}: {error}"));
-            stall.network.run_for(Duration::from_millis(interval_ms));
+            stall.try_purchase(id, 100).unwrap_or_else(|error| panic!("{id}, delay_ms = {delay_ms}: {error}"));
         }
         for id in &ids {
-            assert_eq!(stall.wait_for_result(id), "applied", "{id}, interval_ms = {interval_ms}");
+            assert_eq!(stall.wait_for_result(id), "applied", "{id}, delay_ms = {delay_ms}");
         }
         assert_eq!(stall.get_takings(), 1200);
     }
@@ -178,4 +181,26 @@ fn second_attempt_reads_already_paid_only_if_it_repeats_the_applied_purchase() {
         assert_eq!(stall.get_submission("after-kill").reason.as_deref(), Some(expected));
         assert_eq!(stall.get_takings(), 1600);
     }
+}
+
+#[test]
+fn full_disk_and_a_restart_do_not_count_as_a_restore() {
+    let mut acknowledged_count = 0;
+    for (delay_ms, is_counter_full) in (0..60).step_by(3).flat_map(|delay_ms| [(delay_ms, false), (delay_ms, true)]) {
+        let mut stall = open_visited_stall();
+        let set_full = |stall: &Stall, is_full: bool| {
+            let Disk { store, counter } = &stall.network.devices[1].disk;
+            if is_counter_full { counter } else { store }.set_full(is_full);
+        };
+        set_full(&stall, delay_ms == 0);
+        acknowledged_count += usize::from(stall.try_purchase("lunch", 700).is_ok());
+        stall.network.run_for(Duration::from_millis(delay_ms));
+        set_full(&stall, true);
+        stall.network.run_for(Duration::from_secs(5));
+        set_full(&stall, false);
+        stall.restart_customer();
+        stall.try_purchase("lunch", 700).unwrap();
+        assert_eq!(stall.wait_for_result("lunch"), "applied", "{delay_ms} ms, is_counter_full = {is_counter_full}");
+    }
+    assert!(acknowledged_count > 0);
 }
