@@ -39,8 +39,11 @@ A customer can still make the codes on display expire, with 4,096 payments under
 
 ## Ticket value
 
-A draw pays only the takings, and only refunds debit them. I first thought that this sufficed. It does not with two tickets: a purchase that extends
+A draw pays only the takings, and only refunds take its value out. I first thought that this sufficed. It does not with two tickets: a purchase that extends
 the range `0..30` of one ticket to `0..40` and draws 20 from another is refunded as 30 to the first, and the refund of the earlier purchase then puts 20
 into the balance. Honest nodes have started new ranges for such purchases since version 4, and the ledger now requires it.
 
-Letting the founder spend what exceeds the ticket value would keep more groups working, but needs a running total, a rule for credit and a rule for refunds of spent sales.
+I first locked the whole founder's account in every group with a foreign issuer. No benchmark group formed any more: each has such an issuer, funds its
+members by top-ups and has no ticket at all. An operator-funded kitty is as legitimate, and exempting it with `--ticket-holders-vote` would cost it the automatic
+succession of hosts. The state now holds the net sum of the draws, and the founder's balance may not fall below it. The founder has no credit, because later
+sales would repay that debt with ticket value. A vendor's takings stay wholly locked.

@@ -116,6 +116,14 @@ impl Ledger {
             None => account.draws.push(TicketDraws { ticket: draw.ticket.clone(), ranges: vec![draw.range] }),
         }
         self.fund_account(id, credit, FundingSource::Ticket);
+        self.adjust_takings_ticket_value(credit as Balance);
+    }
+
+    fn adjust_takings_ticket_value(&mut self, change: Balance) {
+        if self.genesis.restricts_ticket_value() {
+            let ticket_value = &mut self.state.v5_extension.takings_ticket_value;
+            *ticket_value = ticket_value.saturating_add_signed(change);
+        }
     }
 
     /// Makes account `id` refuse the offsets of its rejected `draws` for good. This needs no check of their signatures,
@@ -159,6 +167,7 @@ impl Ledger {
         }
         if total > 0 {
             account.balance -= total as Balance;
+            self.adjust_takings_ticket_value(-(total as Balance));
             self.append_record(RecordBody::Returned { account: id, amount: total });
         }
     }

@@ -48,7 +48,7 @@ impl Ledger {
             Operation::Purchase(purchase) if !is_refund => self.check_deadline(&purchase.terms)?,
             _ => ensure(is_refund && matches!(operation, Operation::PurchaseRefund(_)), Rejection::InvalidRefund)?,
         }
-        ensure(is_refund || !self.genesis.locks_takings_of(payer.id), Rejection::TakingsLocked)?;
+        ensure(is_refund || !self.is_vendor_account(payer.id), Rejection::TakingsLocked)?;
         check_amount(transfer.amount)?;
         self.check_price_code(payer.id, operation)?;
         let refunder = self.check_refund(payer.id, payee, transfer, operation.get_refunded_terms())?;
@@ -64,6 +64,7 @@ impl Ledger {
             transfer.amount <= self.get_available_funds(payer) + drawn + from_takings,
             Rejection::InsufficientFunds,
         )?;
+        self.check_retained_ticket_value(refunder, transfer, operation.get_refunded_draws())?;
         ensure(payer.spent_total.checked_add(transfer.amount).is_some(), Rejection::Overflow)?;
         check_credit(payee, transfer.amount)
     }

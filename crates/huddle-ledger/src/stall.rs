@@ -3,13 +3,14 @@
 pub(crate) mod price_codes;
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, Credential, Genesis, GroupId, PublicKey, PurchaseTerms, RecordBody, Rejection,
-    Transfer,
+    Account, AccountId, Amount, Balance, Credential, Draw, Genesis, GroupId, PublicKey, PurchaseTerms, Purpose,
+    RecordBody, Rejection, Transfer,
 };
 
 use crate::execution::ensure;
 use crate::known_stalls::is_stall_of_same_vendor;
 use crate::money::check_credit;
+use crate::refund::get_refunded_total;
 use crate::{Ledger, VerifiedStatement};
 
 /// Bounds the list in each snapshot to 2 KiB. A staff statement also names the stalls beyond it.
@@ -39,9 +40,46 @@ impl Ledger {
         self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)
     }
 
-    /// Returns whether the account of `key` holds a stall's takings, and can pay nothing but refunds.
+    /// Returns whether the account of `key` holds a vendor's takings, and so can pay nothing but refunds.
     pub fn holds_locked_takings(&self, key: &PublicKey) -> bool {
-        *key == self.genesis.founder && self.genesis.locks_takings_of(AccountId(0))
+        *key == self.genesis.founder && self.is_vendor_account(AccountId(0))
+    }
+
+    /// Returns the ticket value that account `id` must keep, if it holds the takings of a stall that restricts it.
+    fn get_retained_ticket_value(&self, id: AccountId) -> Option<Amount> {
+        let is_takings = self.genesis.restricts_ticket_value() && self.genesis.get_takings_account() == Some(id);
+        is_takings.then_some(self.state.v5_extension.takings_ticket_value)
+    }
+
+    /// Returns what the account of `key` can pay, other than by refunds, with this `balance`.
+    pub fn compute_spendable_funds(&self, key: &PublicKey, balance: Balance) -> Amount {
+        match self.get_retained_ticket_value(AccountId(0)).filter(|_| *key == self.genesis.founder) {
+            _ if self.holds_locked_takings(key) => 0,
+            Some(ticket_value) => Amount::try_from(balance).unwrap_or(0).saturating_sub(ticket_value),
+            None => self.genesis.credit_limit.saturating_add_signed(balance),
+        }
+    }
+
+    /// Checks that `debtor`, which bears `transfer`, takes ticket value out of the takings only to return it to its
+    /// tickets. The takings have no credit, because later sales would repay it.
+    pub(crate) fn check_retained_ticket_value(
+        &self,
+        debtor: AccountId,
+        transfer: &Transfer,
+        refunded_draws: &[Draw],
+    ) -> Result<(), Rejection> {
+        let Some(ticket_value) = self.get_retained_ticket_value(debtor) else { return Ok(()) };
+        let mut returnable = refunded_draws.iter().map(|draw| draw.range.get_amount()).fold(0, Amount::saturating_add);
+        if let Purpose::Refund(position) = transfer.get_purpose() {
+            returnable =
+                returnable.saturating_sub(get_refunded_total(self.state.get_account(transfer.payee)?, position)?);
+        }
+        let balance = self.get_account(debtor).map_or(0, |takings| Amount::try_from(takings.balance).unwrap_or(0));
+        ensure(transfer.amount <= balance, Rejection::InsufficientFunds)?;
+        ensure(
+            transfer.amount.saturating_sub(returnable) <= balance.saturating_sub(ticket_value),
+            Rejection::TakingsLocked,
+        )
     }
 
     /// Returns whether a payment to `account` can apply. A vendor's account outlasts the device that opened it.

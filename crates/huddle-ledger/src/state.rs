@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::codec::{self, DecodeError};
-use huddle_types::{Account, AccountId, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection, extension};
+use huddle_types::{
+    Account, AccountId, Amount, Fingerprint, Hash, Height, OrderingState, PublicKey, Rejection, extension,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{Archive, CustomerSweep};
@@ -79,6 +81,8 @@ pub(crate) struct StateExtensionV5 {
     /// The archived accounts that are open and no customers.
     pub archived_members: BTreeSet<AccountId>,
     pub price_codes: PaidPriceCodes,
+    /// The sum of all draws less their refunds, if the group restricts ticket value. The takings never hold less.
+    pub takings_ticket_value: Amount,
     /// The other stalls of the vendor that an [`huddle_types::Item::ListStall`] has named.
     pub listed_stalls: BTreeSet<huddle_types::GroupId>,
 }

@@ -154,7 +154,7 @@ impl Genesis {
         (self.issuer != self.founder).then_some(AccountId(0))
     }
 
-    /// Returns whether ticket value stays in the takings: a draw pays nothing else, and only refunds debit them. A double
+    /// Returns whether ticket value stays in the takings: a draw pays nothing else, and only refunds take it out. A double
     /// draw then costs no other account anything. Ticket holders that vote share expenses, so their groups are exempt.
     pub fn restricts_ticket_value(&self) -> bool {
         self.is_v5() && self.get_takings_account().is_some() && !self.extension.can_ticket_holders_vote
@@ -163,12 +163,6 @@ impl Genesis {
     /// Returns whether a payment to `payee` may draw on tickets.
     pub fn accepts_draws_for(&self, payee: AccountId) -> bool {
         !self.restricts_ticket_value() || self.get_takings_account() == Some(payee)
-    }
-
-    /// Returns whether `account` holds takings that only refunds can debit.
-    pub fn locks_takings_of(&self, account: AccountId) -> bool {
-        self.get_takings_account() == Some(account)
-            && (self.extension.vendor.is_some() || self.restricts_ticket_value())
     }
 
     /// Checks that every parameter is in range, and that a vendor proof verifies.

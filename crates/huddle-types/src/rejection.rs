@@ -81,7 +81,7 @@ pub enum Rejection {
     RefundTooLarge,
     /// the account has asked for a new voter id too often; it can still pay
     ResumeRateExceeded,
-    /// a stall's takings are paid out at settlement, and can only be refunded
+    /// a vendor's takings, and what tickets paid to any stall, are paid out at settlement and can only be refunded
     TakingsLocked,
     /// the purchase did not reach the stall in time, and nothing was paid
     Lapsed,

@@ -83,7 +83,7 @@ impl Engine {
         let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
         let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
-        let available = self.compute_available_funds(final_balance);
+        let available = self.ledger.compute_spendable_funds(&self.key, final_balance);
         let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
         let can_pay = !is_unfetched && !self.is_archive() && !self.is_account_closed() && !self.ledger.is_dissolved();
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
@@ -100,14 +100,7 @@ impl Engine {
         if self.is_archive() || self.ledger.is_dissolved() || !self.needs_rejoin() {
             return balance.spendable;
         }
-        self.compute_available_funds(balance.final_balance).saturating_sub(balance.pending_outgoing)
-    }
-
-    fn compute_available_funds(&self, final_balance: i64) -> Amount {
-        if self.ledger.holds_locked_takings(&self.key) {
-            return 0;
-        }
-        self.ledger.genesis().credit_limit.saturating_add_signed(final_balance)
+        self.ledger.compute_spendable_funds(&self.key, balance.final_balance).saturating_sub(balance.pending_outgoing)
     }
 
     /// Returns the accounts that are not archived, by id.

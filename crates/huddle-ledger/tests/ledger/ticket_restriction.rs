@@ -79,7 +79,21 @@ fn draw_pays_only_the_takings_and_never_more_than_the_purchase() {
         assert_eq!(pay(&mut group, (ALICE, payee), amount, ranges.clone()), expected, "{ranges:?}");
     }
     assert_eq!(list_balances(&group), [90, 0, 30]);
-    assert_eq!(group.submit_operation(FOUNDER, Operation::new_transfer(BOB, 1)), Err(Rejection::TakingsLocked));
+}
+
+#[test]
+fn founder_spends_only_what_no_ticket_paid_and_has_no_credit() {
+    let mut group = open_stall(Genesis { credit_limit: 100, ..create_stall_genesis() }, 20);
+    let pay_bob = |group: &mut TestGroup, amount| group.submit_operation(FOUNDER, Operation::new_transfer(BOB, amount));
+    assert_eq!(pay_bob(&mut group, 1), Err(Rejection::InsufficientFunds));
+    let position = group.log.len() as Position;
+    pay(&mut group, (ALICE, FOUNDER), 50, [0..30, 0..0]).unwrap();
+    pay(&mut group, (BOB, FOUNDER), 40, [0..40, 0..0]).unwrap();
+    assert_eq!(group.ledger.compute_spendable_funds(&group.get_account(FOUNDER).key, 90), 20);
+    assert_eq!([21, 15].map(|amount| pay_bob(&mut group, amount)), [Err(Rejection::TakingsLocked), Ok(())]);
+    // The refund of the part that a balance paid cannot come from another customer's ticket.
+    assert_eq!([36, 20, 16, 15].map(|amount| refund_payment(&mut group, position, amount)), [false, true, false, true]);
+    assert_eq!(list_balances(&group), [40, 5, 35]);
 }
 
 #[test]
@@ -105,7 +119,7 @@ proptest! {
     fn ticket_value_stays_in_the_takings_and_refunds_return_it_to_its_ticket(
         steps in prop::collection::vec((0..10u32, 1..5u64, [0..4u64, 0..4u64], any::<[bool; 3]>(), any::<Index>()), 0..80),
     ) {
-        let mut group = open_stall(create_stall_genesis(), 30);
+        let mut group = open_stall(Genesis { credit_limit: 10, ..create_stall_genesis() }, 30);
         let mut unrefunded_draws: Vec<(Position, AccountId, [Amount; 2])> = Vec::new();
         for (kind, amount, credits, [is_alice, extends_first, extends_second], index) in steps {
             let payer = if kind == 0 { FOUNDER } else if is_alice { ALICE } else { BOB };
@@ -117,6 +131,7 @@ proptest! {
                     (*part, remainder) = (*part - returned, remainder - returned);
                 }
             } else {
+                let credits = if payer == FOUNDER { [0; 2] } else { credits };
                 let ranges = [(0, extends_first), (1, extends_second)].map(|(ticket_index, is_extension)| {
                     let (account, key) = (group.get_account(payer), issue_ticket(payer, ticket_index).ticket.key);
                     let (offset, credit) = (account.get_next_offset(&key), credits[ticket_index as usize]);
@@ -126,7 +141,7 @@ proptest! {
                 let payee = if kind <= 2 { AccountId(1 + index.index(2) as u32) } else { FOUNDER };
                 let position = group.log.len() as Position;
                 if pay(&mut group, (payer, payee), amount, ranges).is_ok() {
-                    prop_assert!(payer != FOUNDER && (payee == FOUNDER || credits == [0; 2]));
+                    prop_assert!(payee == FOUNDER || credits == [0; 2]);
                     prop_assert!(credits[0] + credits[1] <= amount);
                     unrefunded_draws.push((position, payer, credits));
                 }
@@ -138,7 +153,9 @@ proptest! {
             for (&(payer, index), &expected) in &expected_draws {
                 prop_assert_eq!(group.get_account(payer).get_net_drawn(&issue_ticket(payer, index).ticket.key), expected);
             }
-            prop_assert!(i128::from(group.get_account(FOUNDER).balance) >= expected_draws.values().sum());
+            let takings = group.get_account(FOUNDER);
+            let spendable = group.ledger.compute_spendable_funds(&takings.key, takings.balance);
+            prop_assert_eq!(i128::from(takings.balance) - i128::from(spendable), expected_draws.values().sum::<i128>());
         }
         group.certify_checkpoint();
         assert_every_snapshot_resumes(&group);
