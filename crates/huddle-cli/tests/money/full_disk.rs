@@ -162,3 +162,24 @@ async fn deletion_on_a_full_disk_keeps_the_submission_ids() {
     ann.run_line("create Ride").await;
     assert_eq!(ann.expect_rejection("dissolve --id end").await, "ambiguous_group");
 }
+
+#[tokio::test]
+async fn tickets_are_listed_but_not_changed_while_the_state_directory_is_full() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let volume = Volume::mount(&network, "Ada.state").await;
+    let issue_ticket = async || operator.run_text("issuer ticket 50 --key issuer.key").await;
+    let mut ada = start_customer(&network, "Ada", &issue_ticket().await).await;
+    ada.process.kill().await.unwrap();
+    volume.fill_space();
+
+    let (ada, ticket) = (network.start_phone("Ada").await, issue_ticket().await);
+    ada.expect_error(&["ticket", "add", &ticket], "storage_failed").await;
+    let list_values = async || {
+        let tickets = ada.run_json(&["ticket", "list"]).await;
+        Vec::from_iter(tickets.as_array().unwrap().iter().map(|held| held["remaining"].as_u64().unwrap()))
+    };
+    assert_eq!(list_values().await, [5000]);
+    std::fs::remove_file(&volume.filler_path).unwrap();
+    ada.run_json(&["ticket", "add", &ticket]).await;
+    assert_eq!(list_values().await, [5000, 5000]);
+}
