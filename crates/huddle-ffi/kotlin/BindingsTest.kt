@@ -155,6 +155,8 @@ private suspend fun testVendor(network: Network, program: String) {
 
     tillNode.stopNode()
     assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)
+    assertEquals(listOf(staffNode.reopenStall(staff).getId()), staffNode.listKnownStalls(staff))
+    assertEquals(0, staffNode.listUnsyncedGroups().size)
 
     staff.leaveGroup()
     assertEquals(true, staff.getStatus().hasUnconfirmedCopy)

@@ -74,6 +74,11 @@ impl HuddleNode {
         self.0.reopen_stall(&stall.0).map(HuddleGroup).map_err(convert_error)
     }
 
+    /// Lists the vendor's other stalls of whose staff this device is or was. Settlement expects a statement of each.
+    pub fn list_known_stalls(&self, stall: &HuddleGroup) -> Result<Vec<GroupId>> {
+        self.0.list_known_stalls(&stall.0).map_err(convert_error)
+    }
+
     /// Describes an invite, a stall's code or a price code, without joining.
     pub fn preview_code(&self, code: &str) -> Result<CodePreview> {
         self.0.preview_code(code).map_err(convert_error)
@@ -106,6 +111,12 @@ impl HuddleNode {
     /// Answers the notice `device_unconfirmed`. Call it only once the user has agreed with that notice's message.
     pub fn confirm_device(&self) -> Result<()> {
         self.0.confirm_device().map_err(convert_error)
+    }
+
+    /// Lists the groups that cannot tell yet which ids another device of this key has used. Do not repeat such an id in
+    /// another group meanwhile.
+    pub fn list_unsynced_groups(&self) -> Vec<GroupId> {
+        self.0.list_unsynced_groups()
     }
 
     /// Gives up this device's votes, before its data directory moves to another device.

@@ -111,11 +111,6 @@ impl Engine {
         self.ledger.genesis().extension.vendor.as_ref().map(|proof| proof.key)
     }
 
-    /// Returns the founder's wall clock at the group's creation.
-    pub fn get_creation_timestamp_ms(&self) -> u64 {
-        self.ledger.genesis().created_ms
-    }
-
     /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
     /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
     /// purchase that is not signed by then never is.
