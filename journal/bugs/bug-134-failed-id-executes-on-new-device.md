@@ -1,10 +1,9 @@
-# Bug 134: a failed id executes on a device that has only the key (open)
+# Bug 134: a failed id executed on a device that had only the key
 
 - **Found by** the core tester, a model, under load. A developer, a model, reproduced it.
-- **Symptom.** As in bug 133, if both the store and the state directory are gone. The id executes once.
-- **Cause.** A node reports a failure without the group, so nothing that the new device can reach knows of it.
-- **Attempt.** The fix of bug 133 covers every case in which the store or the state directory survives.
-- **Why it stays.** The new device sees the same log whether the id has failed or is new, so the failure would have to be ordered before
-  it is reported. A closed account can have nothing ordered, and a purchase lapses because its stall is out of reach. Both would stay
-  pending without end.
-- **Test.** `failed_id_does_not_execute_after_a_move_of_only_the_key`, expected to fail.
+- **Symptom.** As in bug 133, if both the store and the state directory were gone. The id executed once.
+- **Cause.** A node reported a failure without the group, so nothing that the new device could reach knew of it.
+- **Fix.** [Only the log gives a result](../submission-outcomes.md). A refusal is an ordered `Void`, which any device finds by its tag. Out of range the
+  request is withdrawn and still `pending`, so no answer is contradicted if another device then executes the id.
+- **Wrong guess.** This file said that such a request would stay pending without end, and that this ruled out a fix. It may, but it holds and blocks nothing.
+- **Tests.** `rejected_id_keeps_its_result_after_a_move_of_only_the_key` and `voided_id_keeps_its_result_on_a_device_with_only_the_key`.

@@ -7,6 +7,6 @@
 - **Fix.** The node stores each further invite. Once the refusal of the pending join is final, it signs a `Join` with the first that the
   ledger accepts. Replacing the join at once would be wrong: it may still execute, and the new invite may be the used one.
 - **Cost.** A new table in the store, `engine.fallback_invites`.
-- **Still open.** The tester of this fix, a model, found that a former host's payment has the nonce after the refused `Join`, and is rejected as `sender_closed`. Nothing is
-  charged. No fix was tried. `payment_of_a_former_host_follows_its_fallback_invite` is expected to fail.
-- **Test.** `newcomer_joins_with_any_valid_one_of_its_invites`.
+- **Second fix.** The tester of the first, a model, found that a former host's payment had the nonce after the refused `Join`, and was rejected as `sender_closed`.
+  A member now signs no request behind the unordered `Join` of an existing account. That costs one ordering delay per rejoin, and customers are exempt.
+- **Tests.** `newcomer_joins_with_any_valid_one_of_its_invites` and `payment_of_a_former_host_follows_its_fallback_invite`.

@@ -194,7 +194,6 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
     Ok(())
 }
 
-/// An id is unique only within its group, so the advice names `group_id` unless the command's arguments determine it.
 pub fn build_unsynced_error(id: &SubmissionId, unsynced_id: GroupId, advice: &str) -> anyhow::Error {
     let message = format!(
         "another device may have made submission {id} in group {unsynced_id:.8}, which has not caught up on this one; retry \
@@ -203,6 +202,7 @@ pub fn build_unsynced_error(id: &SubmissionId, unsynced_id: GroupId, advice: &st
     build_error("ambiguous_group", message)
 }
 
+/// An id is unique only within its group, so the advice names `group_id` unless the command's arguments determine it.
 pub fn describe_unknown_outcome(id: &SubmissionId, group_id: Option<GroupId>) -> String {
     let group_option = group_id.map(|group_id| format!(" --group {group_id:.8}")).unwrap_or_default();
     format!("submission {id} may still complete, so retry only with `--id {id}{group_option}`")

@@ -150,16 +150,11 @@ impl Engine {
         Ok((!is_collision).then(|| (position, entry.clone())))
     }
 
-    /// Returns whether a submission has this `id`, or a lost store executed `request` under it. Fails with
-    /// [`Error::NotCaughtUp`] if a member's missed entries may hold it.
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
     pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
         match self.get_submission(&id) {
             Err(Error::UnknownSubmission(_)) => {
-                // A customer has unknown entries whenever its account is archived, although its store is intact.
-                let may_be_missed =
-                    self.compute_new_id_prefix().is_some_and(|prefix| !id.as_str().starts_with(&prefix));
-                let is_executed = self.find_unclaimed_entry(&ClientRequest { id, request })?.is_some();
-                if may_be_missed && !is_executed { Err(Error::NotCaughtUp) } else { Ok(is_executed) }
+                Ok(self.find_unclaimed_entry(&ClientRequest { id, request })?.is_some())
             }
             result => result.map(|_| true),
         }

@@ -114,15 +114,6 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
     }
 }
 
-#[test]
-fn lookup_of_an_id_fails_while_the_missed_own_entries_may_hold_it() {
-    let network = create_group_with_lost_records();
-    let request = Request::Transfer { payee: derive_key(1).get_public_key(), amount: 1, reference: String::new() };
-    let look_up = |id: String| network.devices[0].engine.has_submission(id.parse().unwrap(), request.clone());
-    assert_eq!(look_up("possibly-paid".to_owned()).unwrap_err().get_code(), "not_caught_up");
-    assert!(!look_up(build_new_id(&network, "new")).unwrap());
-}
-
 /// Returns `suffix` after the `new_id_prefix` of device 0.
 fn build_new_id(network: &Network, suffix: &str) -> String {
     network.devices[0].engine.get_status(network.now).new_id_prefix.unwrap() + suffix
