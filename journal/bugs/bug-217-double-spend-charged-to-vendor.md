@@ -28,3 +28,10 @@
   from the file, still needs the receipt, which `settle` asks for with status 3. The totals alone cannot replace the records: they are the same
   whether the cheat or the honest payer paid that customer.
 - **Still open.** `payment_that_the_statement_omits_bears_no_dispute_without_its_receipt` is expected to fail. A stall with two histories proves no payments at all.
+
+## Closed in version 5
+
+Ticket value pays only the takings, so no customer can receive a double draw. In an older group or one whose ticket holders vote, `settle`
+[chooses no bearer](../settlement-evidence.md#who-bears-a-double-draw) and exits with 3. The code and the tests named above are deleted.
+
+- **Tests.** `payment_between_honest_customers_bears_no_dispute`, `unrestricted_stall_with_a_payment_between_customers_pays_no_possible_bearer` in `huddle-settlement/tests/evidence/double_draws.rs`.

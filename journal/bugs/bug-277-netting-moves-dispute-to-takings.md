@@ -15,3 +15,10 @@
   does not show whether that value funded the repayment or the purchase. The vendor then loses as much as by a direct purchase with the copied ticket.
 - **Test.** `only_a_later_opposite_payment_cancels_a_payment_with_a_double_draw`. The limit is an expected failure:
   `double_draw_that_a_third_account_repays_to_a_lender_does_not_reduce_the_takings`.
+
+## Closed in version 5
+
+Ticket value pays only the takings, so no customer can receive a double draw. In an older group or one whose ticket holders vote, `settle`
+[chooses no bearer](../settlement-evidence.md#who-bears-a-double-draw) and exits with 3. The code and the tests named above are deleted.
+
+- **Tests.** `double_draw_that_repays_a_lender_is_rejected_or_reported` in `huddle-settlement/tests/evidence/double_draws.rs`.

@@ -25,3 +25,10 @@ Found by the tester of the second fixes, a model. No further fix was tried.
 
 The second fix's cost also follows a plain refund, although that returns to the ticket and not to the balance. Leaving refunds out of `returned_draws` may fix that case.
 `payee_of_a_valid_balance_does_not_bear_a_later_double_draw_that_was_paid_back_and_spent` is expected to fail.
+
+## Closed in version 5
+
+Ticket value pays only the takings, so no customer can receive a double draw. In an older group or one whose ticket holders vote, `settle`
+[chooses no bearer](../settlement-evidence.md#who-bears-a-double-draw) and exits with 3. The code and the tests named above are deleted.
+
+- **Tests.** `payee_of_a_valid_balance_does_not_bear_the_payers_later_double_draw` in `huddle-settlement/tests/evidence/double_draws.rs`.

@@ -257,3 +257,15 @@ fn leftovers_are_final_only_if_each_vendor_exported_after_the_event() {
         Terms { ended_at_ms: Some(0), registered_groups: [*file.group()].into(), ..create_terms() };
     assert!(!settle_files(&[&file], &unlisted_vendor_terms).are_leftovers_final);
 }
+
+/// The file is the same whether or not the second stall exists, so only `ended_at_ms` can reveal it.
+#[test]
+#[should_panic(expected = "bug 803")]
+fn stall_that_was_opened_after_the_last_export_makes_a_settlement_incomplete_by_default() {
+    let file = close_group(&mut open_stall(0), FOUNDER);
+    spend_ticket(&mut open_stall(1), &issue_ticket(0, 50), FOUNDER);
+    assert!(
+        !settle_files(&[&file], &create_vendor_terms()).is_complete(),
+        "bug 803: only the leftovers are provisional"
+    );
+}
