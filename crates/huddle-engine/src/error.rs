@@ -68,6 +68,8 @@ pub enum Error {
     GroupArchived,
     #[error("this device had not fetched those entries before the group became an archive; ask another member")]
     ArchiveIncomplete,
+    #[error("the sale at position {position} is refunded, or its refund is pending; charge the customer again")]
+    SaleRefunded { position: u64 },
     #[error("the node has halted this group: {0}")]
     Halted(String),
     #[error("storage failed: {0}; check the device's free space, then retry")]
@@ -183,6 +185,7 @@ impl Error {
             Self::TicketsUnavailable(_) => ("tickets_unavailable", ErrorClass::Internal),
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::GroupArchived => ("group_archived", ErrorClass::Conflict),
+            Self::SaleRefunded { .. } => ("sale_refunded", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),
         }

@@ -11,6 +11,7 @@ mod config;
 mod engine;
 mod error;
 mod failure_store;
+mod late_sales;
 mod log_replication;
 pub mod message;
 mod outbox;

@@ -223,6 +223,9 @@ impl Engine {
         tracing::debug!(from_height = self.ledger.height(), height = ledger.height(), "installing a checkpoint");
         self.keep_renewal_records(&ledger)?;
         let missed = self.ledger.log().length()..ledger.log().length();
+        if self.has_ledger() && self.is_stall_staff() {
+            self.late_sales.handle_skip(missed.clone(), self.recovery.is_fresh);
+        }
         self.store.install_checkpoint(&ledger, certified)?;
         self.detect_unknown_entries(&ledger);
         self.ledger = ledger;

@@ -144,6 +144,7 @@ impl Engine {
         self.save_signer();
         self.save_report();
         self.replication.stage_commit(&mut self.store);
+        self.stage_late_sales()?;
         let commit = self.store.start_commit()?;
         if commit.is_some() {
             self.increment_counter("syncs");
@@ -175,6 +176,10 @@ impl Engine {
         let was_current = self.is_current();
         if self.is_caught_up() {
             self.report.publish_state(&mut self.notifications);
+        }
+        if self.late_sales.finish_commit(self.report.head.length) {
+            self.report.schedule_sync(self.now);
+            self.set_deadline(self.report.sync_at);
         }
         if self.is_current() && !was_current {
             (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);

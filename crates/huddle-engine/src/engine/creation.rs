@@ -159,6 +159,7 @@ impl Engine {
         self.report.request_sync(self.now);
         self.gossip.publish_event(self.now, event.clone());
         self.catch_up.handle_event(self.now, &event);
+        self.late_sales.handle_event(&event, 0);
         self.consensus.insert_trusted_event(event);
         self.execute_ordered_events()?;
         // The event may have finished a block, whose roster lets gossip read more events.

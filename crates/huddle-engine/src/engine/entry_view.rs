@@ -99,6 +99,7 @@ impl Engine {
             order_number: self.find_sale_position(position, record)?.map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             refunded_amount: self.find_refunded_amount(position, record)?,
+            late_sale: self.build_late_sale_view(position),
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
             reason: reason.map(str::to_owned),

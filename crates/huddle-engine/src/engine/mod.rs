@@ -57,6 +57,7 @@ pub use self::barrier::Barrier;
 pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::clock::WallClock;
+use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -98,6 +99,7 @@ pub struct Engine {
     carry_schedule: CarrySchedule,
     signer: Signer,
     replication: LogReplication,
+    late_sales: LateSales,
     progress: Progress,
     barriers: barrier::Barriers,
     certification: statements::Certification,
@@ -236,6 +238,7 @@ impl Engine {
         self.update_phase();
         self.announce_certificate();
         self.advance_replication();
+        self.refund_late_sale();
         self.report_barriers();
         self.record_heartbeat();
     }

@@ -63,6 +63,7 @@ impl Engine {
     pub(super) fn insert_stored_event(&mut self, event: Arc<Event>) -> StoreResult<()> {
         self.record_header(&event);
         self.catch_up.handle_event(self.now, &event);
+        self.late_sales.handle_event(&event, 0);
         self.gossip.insert_stored_event(self.now, event.clone());
         self.consensus.insert_trusted_event(event);
         self.execute_ordered_events()
@@ -110,6 +111,10 @@ impl Engine {
         }
         self.record_carried_entries(event);
         self.record_carried_proofs(event);
+        if self.recovery.is_fresh && self.is_stall_staff() {
+            let clock_s = self.read_voter_clock_s().or_else(|| self.late_sales.estimate_clock_s(self.now));
+            self.late_sales.handle_event(event, clock_s.unwrap_or(0));
+        }
         self.creator.budget.record_payload(&event.body().payload, self.ledger.roster().voters.len());
         self.execute_ordered_events()?;
         // A chain of refused events is admitted from its end, each event revealing the next. An event that is
@@ -210,6 +215,7 @@ impl Engine {
             self.gossip.add_next_roster(&roster);
         }
         self.purchases.clock.handle_block(self.now, self.ledger.get_block_clock_s());
+        self.late_sales.handle_block(self.now, self.ledger.get_block_clock_s());
         self.order.needs_blocks = self.ledger.needs_blocks();
         self.lifecycle.is_outbox_stale = true;
         self.report.schedule_sync(self.now);
@@ -224,6 +230,9 @@ impl Engine {
         let first_position = self.ledger.log().length() - records.len() as u64;
         for (position, record) in (first_position..).zip(records) {
             self.track_joiner(&record);
+            if !self.report.is_restarting && self.is_stall_staff() {
+                self.late_sales.handle_record(&self.store, position, &record, self.recovery.is_fresh)?;
+            }
             let accounts = record.get_involved_accounts();
             if self.order.own_account.is_some_and(|own| accounts.contains(&own)) {
                 self.process_own_record(position, record)?;

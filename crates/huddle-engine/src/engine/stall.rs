@@ -1,16 +1,29 @@
 //! A stall's sales, price codes and vendor identity.
 
-use huddle_types::{Amount, Checkpoint, Instant, Item, KeySeed, Price, PublicKey, RecordBody, VendorIdentity};
+use huddle_store::Result as StoreResult;
+use huddle_types::{
+    Amount, Checkpoint, Instant, Item, KeySeed, Position, Price, PublicKey, RecordBody, VendorIdentity,
+};
 use rand::RngExt;
 
 use super::Engine;
 use super::queries::get_direction;
 use super::requests::check_amount;
+use crate::late_sales::{LateSales, Role, State};
 use crate::tables::VENDOR_SEED;
-use crate::{EntryPage, Error, PageQuery, Result};
+use crate::{
+    EntryPage, EntryView, Error, ErrorClass, LateSaleView, PageQuery, Request, Result, SubmissionId, SubmissionState,
+};
 
 /// A sale comes with a few other entries, such as its customer's join.
 const SCANNED_ENTRIES_PER_SALE: usize = 8;
+
+/// [`Engine::list_late_sales`] returns at most this many.
+const MAX_LISTED_LATE_SALES: usize = 100;
+
+fn build_late_refund_id(position: Position) -> SubmissionId {
+    format!("late-sale-{position}").parse().expect("it has only letters, digits and hyphens")
+}
 
 impl Engine {
     /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
@@ -41,7 +54,11 @@ impl Engine {
     /// Returns a price of `amount` with a new reference.
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;
-        Ok(Price::new(amount, self.rng.random(), self.ledger.log().length()))
+        let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
+        LateSales::record_own_price(&mut self.store, &price);
+        self.report.schedule_sync(self.now);
+        self.has_input = true;
+        Ok(price)
     }
 
     /// Like [`Self::read_log`], but returns only the entries that have an order number. It scans a bounded part of the
@@ -72,6 +89,119 @@ impl Engine {
             self.store.get_record(position - 1)?.ok_or_else(|| self.create_gap_error(position - 1))?;
         }
         self.build_page(query, records)
+    }
+
+    /// Returns the newest 100 [late sales](LateSaleView) that are neither accepted nor refunded, newest first.
+    pub fn list_late_sales(&self) -> Result<Vec<EntryView>> {
+        let positions =
+            self.late_sales.iter_unaccepted_positions().rev().filter(|&each| each < self.report.head.length);
+        let sales = positions.filter_map(|position| self.read_late_sale(position).transpose());
+        let is_open = |sale: &EntryView| sale.refunded_amount == Some(0);
+        sales.filter(|sale| sale.as_ref().map_or(true, is_open)).take(MAX_LISTED_LATE_SALES).collect()
+    }
+
+    /// Returns `None` unless clients see a late sale at `position`.
+    fn read_late_sale(&self, position: Position) -> Result<Option<EntryView>> {
+        let is_visible = self.late_sales.get_state(position).is_some() && position < self.report.head.length;
+        let record = if is_visible { self.store.get_record(position)? } else { None };
+        Ok(record.map(|record| self.build_entry_view(position, &record, None)).transpose()?)
+    }
+
+    fn get_late_sale(&self, position: Position) -> Result<EntryView> {
+        let reason = || format!("this device has no late sale at position {position}");
+        self.read_late_sale(position)?.ok_or_else(|| Error::for_parameter("position")(reason()))
+    }
+
+    /// Records that staff can see the warning about the late sale at `position`. If this device is its seller, it refunds
+    /// the sale five minutes after the first such call.
+    pub fn record_late_sale_display(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        let now_ms = self.get_wall_time_ms();
+        self.late_sales.record_display(&mut self.store, position, now_ms);
+        self.sync_for_client(|_| ())?;
+        self.get_late_sale(position)
+    }
+
+    /// Durably records that staff serve the late sale at `position`, which cancels its automatic refund. Serve it only
+    /// once this has succeeded.
+    pub fn accept_late_sale(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        let sale = self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        if sale.refunded_amount == sale.amount || self.is_late_refund_submitted(position) {
+            return Err(Error::SaleRefunded { position });
+        }
+        self.late_sales.set_state(&mut self.store, position, State::Accepted);
+        // A backup from before this commit must not pass for the latest store.
+        self.signer.record_membership_request();
+        // After a failure the sale stays without a refund, because the commit may have succeeded.
+        self.sync_for_client(|engine| engine.late_sales.set_state(&mut engine.store, position, State::Manual))?;
+        self.get_late_sale(position)
+    }
+
+    fn is_late_refund_submitted(&self, position: Position) -> bool {
+        let id = build_late_refund_id(position);
+        self.outbox.iter_requests().any(|client| client.id == id)
+            || (self.get_submission(&id))
+                .is_ok_and(|refund| matches!(refund.state, SubmissionState::Pending | SubmissionState::Applied))
+    }
+
+    pub(super) fn build_late_sale_view(&self, position: Position) -> Option<LateSaleView> {
+        let state = self.late_sales.get_state(position)?;
+        Some(LateSaleView {
+            is_accepted: state == State::Accepted,
+            is_refund_automatic: matches!(state, State::Undisplayed | State::RefundAt(_)),
+            refund_at_ms: if let State::RefundAt(time_ms) = state { Some(time_ms) } else { None },
+            is_refund_submitted: state == State::Manual && self.is_late_refund_submitted(position),
+        })
+    }
+
+    pub(super) fn is_stall_staff(&self) -> bool {
+        self.get_own_stall_issuer().is_some()
+    }
+
+    /// Returns the group's clock by this device's wall clock, if it is a voter.
+    pub(super) fn read_voter_clock_s(&self) -> Option<i64> {
+        let voter = self.ledger.roster().find_voter_by_key(&self.key)?;
+        Some(self.ledger.get_voter_clock_s(voter.account, self.get_wall_time_ms()))
+    }
+
+    pub(super) fn stage_late_sales(&mut self) -> StoreResult<()> {
+        if self.signer.is_restored {
+            self.late_sales.cancel_refunds(&mut self.store);
+        }
+        if !self.late_sales.has_changes() {
+            return Ok(());
+        }
+        let role = Role {
+            is_sole_till: self.is_sole_voter(),
+            is_restored: self.signer.is_restored,
+            voter_clock_s: self.read_voter_clock_s(),
+        };
+        self.late_sales.stage_commit(self.now, role, &mut self.store)
+    }
+
+    /// Submits an automatic refund that is due. The heartbeat runs it each second.
+    pub(super) fn refund_late_sale(&mut self) {
+        if !self.is_current() || self.signer.is_restored {
+            return;
+        }
+        let Some(position) = self.late_sales.poll_refund(self.now, self.get_wall_time_ms()) else { return };
+        // Staff that have refunded a part have made their decision.
+        let result = self.get_late_sale(position).and_then(|sale| match sale.refunded_amount {
+            Some(1..) => Ok(()),
+            _ => {
+                let request = Request::Refund { position, amount: None, reference: "Late sale".to_owned() };
+                self.queue_submission(self.now, build_late_refund_id(position), request)
+            }
+        });
+        if !result.is_err_and(|error| error.get_class() == ErrorClass::Retryable) {
+            self.late_sales.set_state(&mut self.store, position, State::Manual);
+            self.report.request_shared_sync(self.now);
+            self.has_input = true;
+        }
     }
 
     /// Durably stores `seed`, which must be that of this stall's vendor, for invites and [`Self::get_vendor_identity`].

@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use super::Engine;
 use super::report::Report;
 use crate::clock::WallClock;
+use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::outbox::Outbox;
 use crate::presence::Progress;
@@ -124,6 +125,7 @@ impl Engine {
         if !engine.is_archive() {
             engine.load_report()?;
             engine.verify_store(is_new)?;
+            engine.stage_late_sales()?;
             engine.start_recovery_after_restart();
         }
         engine.update_phase();
@@ -179,6 +181,7 @@ impl Engine {
             creator: Default::default(),
             evidence: Default::default(),
             replication: LogReplication::load(&store)?,
+            late_sales: LateSales::load(&store)?,
             dormancy: Default::default(),
             lifecycle: Default::default(),
             monitor: Default::default(),

@@ -116,6 +116,9 @@ pub struct EntryView {
     pub refunded_position: Option<u64>,
     /// For an applied payment, the sum of its refunds so far. Absent if the payer's account no longer has that sum.
     pub refunded_amount: Option<u64>,
+    /// Present if this is a sale that reached this staff device after its deadline.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_sale: Option<crate::LateSaleView>,
     /// The position of the payment request that this entry pays or cancels.
     pub request_position: Option<u64>,
     /// Whether the entry took effect.

@@ -44,6 +44,22 @@ pub struct PriceCodeView {
     pub reference: String,
 }
 
+/// A sale that this staff device first stored after its deadline. The customer may have left or paid in another way, so
+/// do not serve it unless it is accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct LateSaleView {
+    /// Whether staff have accepted it on this device.
+    pub is_accepted: bool,
+    /// Whether this device refunds it five minutes after a client has reported its display, unless staff accept it.
+    pub is_refund_automatic: bool,
+    /// This device's wall-clock time of that refund, once the display is reported.
+    pub refund_at_ms: Option<u64>,
+    /// Whether this device has submitted that refund, so that the sale can no longer be accepted.
+    pub is_refund_submitted: bool,
+}
+
 /// What to show before the user accepts an invite or pays a stall.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -1,5 +1,7 @@
 //! Deadlines under clock corrections, replayed datagrams and stopped tills.
 
+mod late_sales;
+
 use huddle_types::PeerId;
 
 use super::*;
@@ -246,24 +248,6 @@ fn till_that_discards_a_purchase_keeps_delegating_commits_and_passes_an_earlier_
     assert!(commit_count > 0 || till.engine.poll_commit().is_some());
 }
 
-#[test]
-#[should_panic(expected = "bug 278")]
-fn purchase_whose_commit_a_crash_of_the_till_interrupts_lapses() {
-    for operation_count in 0..4 {
-        let mut stall = Stall::open_idle(1);
-        let disk = stall.network.devices[0].disk.clone();
-        disk.store.schedule_power_loss(operation_count);
-        stall.sign_purchase("lunch", 2000);
-        stall.network.run_for(Duration::from_secs(90));
-        let was_final = stall.get_takings() > 500;
-        stall.restart_till(disk, 0);
-        assert!(
-            was_final || stall.wait_for_result("lunch") != "applied",
-            "bug 278: operation_count = {operation_count}"
-        );
-    }
-}
-
 /// Starts a one-way outage as a purchase is signed, `idle_ms` after the previous one. The purchase must lapse.
 fn check_one_way_outage(staff_count: usize, idle_ms: u64) {
     let case = format!("staff_count = {staff_count}, idle_ms = {idle_ms}");
@@ -285,53 +269,6 @@ fn purchase_lapses_while_voters_of_its_quorum_send_but_do_not_receive() {
         for idle_ms in [500, 1000, 3000, 6000, 30_000] {
             check_one_way_outage(staff_count, idle_ms);
         }
-    }
-}
-
-#[test]
-#[should_panic(expected = "bug 275")]
-fn purchase_lapses_if_a_one_way_outage_of_a_busy_stall_has_just_started() {
-    for request_count in 20..30 {
-        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
-        stall.complete_purchase("first", 500);
-        let payer = crate::network::derive_key(stall.customer).get_public_key();
-        for index in 0..request_count {
-            let request = Request::RequestPayment { payer, amount: 1, reference: String::new() };
-            stall.submit_request(0, &index.to_string(), request);
-            stall.network.run_for(Duration::from_millis(10));
-        }
-        stall.sign_purchase("lunch", 2000);
-        stall.network.run_with_filter(Duration::from_secs(90), |_, destination| ![2, 3].contains(&destination));
-        let is_final = stall.network.devices.iter().any(|device| device.engine.list_members()[0].balance > 500);
-        assert!(is_final || stall.wait_for_result("lunch") != "applied", "bug 275: request_count = {request_count}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "bug 279")]
-fn purchase_lapses_if_voters_with_full_disks_answer_its_clock_query() {
-    let mut stall = Stall::open_idle(4);
-    let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
-    disks.iter().for_each(|disk| disk.set_full(true));
-    stall.sign_purchase("lunch", 2000);
-    stall.network.run_for(Duration::from_secs(90));
-    assert_eq!(stall.get_takings(), 500);
-    disks.iter().for_each(|disk| disk.set_full(false));
-    assert_ne!(stall.wait_for_result("lunch"), "applied", "bug 279");
-}
-
-#[test]
-#[should_panic(expected = "bug 229")]
-fn purchase_whose_ordering_an_outage_interrupts_is_final_by_its_deadline_or_lapses() {
-    for delay_ms in (0..1000).step_by(50) {
-        let mut stall = Stall::open("Tacos", &[0; 5], &Wallet::create(&[5000]));
-        stall.complete_purchase("first", 500);
-        stall.network.run_for(Duration::from_secs(30));
-        stall.sign_purchase("lunch", 2000);
-        stall.network.run_for(Duration::from_millis(delay_ms));
-        stall.run_without(&[2, 3], 90);
-        let is_final = stall.network.devices.iter().any(|device| device.engine.list_members()[0].balance > 500);
-        assert!(is_final || stall.wait_for_result("lunch") != "applied", "bug 229: delay_ms = {delay_ms}");
     }
 }
 

@@ -1,0 +1,250 @@
+//! Sales that reach a staff device after their deadline, when the customer may have left or paid cash.
+//!
+//! Asynchronous agreement cannot bound when a purchase becomes final, and the ledger cannot mark it: its events were
+//! timely. So each staff device judges a sale by its own reading of the group's clock, in the commit that first shows it.
+//! It judges the payments of its own price codes, and the purchases that it held unordered before their deadline. The
+//! others were ordered while it was away, and most of those are served.
+//!
+//! **No sale that the seller showed as timely, or accepted, is refunded automatically.** Only the seller refunds, and only
+//! a sale that became final while its process was current, so no earlier run on a lost store can have shown that sale. An
+//! acceptance advances the rollback counter, and a restored store refunds nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use huddle_store::{Direction, Result as StoreResult, Store, Table, subtract_range};
+use huddle_types::{Event, Instant, Item, LogRecord, Operation, Position, Price, TimestampMs};
+use serde::{Deserialize, Serialize};
+
+const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
+/// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
+/// staff have seen such a sale for a moment at most, so the next run judges it again.
+const UNSHOWN_SALES: Table<(), Vec<(Position, u32)>> = Table::new("engine.unshown_sales");
+/// The references of the price codes that this device has created.
+const OWN_PRICE_REFERENCES: Table<String, ()> = Table::new("engine.own_price_references");
+
+/// How long staff have to accept a late sale after the seller has displayed it.
+const REFUND_DELAY_MS: u64 = 300_000;
+/// More than the distinct deadlines that purchases can have at one time.
+const MAX_AWAITED_COUNT: usize = 1024;
+const REFUND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What happens to a late sale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum State {
+    /// This device sold it, and has not displayed the warning yet.
+    Undisplayed,
+    /// This device refunds it at this reading of its wall clock.
+    RefundAt(TimestampMs),
+    /// This device submits no refund of its own accord, or no further one.
+    Manual,
+    /// Staff have served it.
+    Accepted,
+}
+
+/// An applied purchase that clients do not see yet.
+struct UnshownSale {
+    position: Position,
+    deadline_s: u32,
+    /// Whether this device created its price code. `None` if it has none.
+    is_own_price: Option<bool>,
+    /// Whether the device was current when it executed or skipped the purchase.
+    was_current: bool,
+    is_from_earlier_run: bool,
+}
+
+/// This device's part in its stall.
+#[derive(Clone, Copy)]
+pub(crate) struct Role {
+    /// Whether it is the only voter, so that no other device sees a sale before it.
+    pub is_sole_till: bool,
+    /// Whether its store was restored, or has replaced a lost one.
+    pub is_restored: bool,
+    /// The group's clock by its own wall clock, if it is a voter. Otherwise it knows only the clocks of blocks.
+    pub voter_clock_s: Option<i64>,
+}
+
+/// Call [`Self::stage_commit`] at the start of each commit, and [`Self::finish_commit`] once that has succeeded.
+#[derive(Default)]
+pub(crate) struct LateSales {
+    states: BTreeMap<Position, State>,
+    /// The deadlines of the latest purchases that this device has held in time. They stand for the purchases themselves.
+    awaited_deadlines: BTreeSet<u32>,
+    /// What checkpoints have skipped and backfill has yet to fetch, each with [`UnshownSale::was_current`].
+    skipped_ranges: Vec<(Range<Position>, bool)>,
+    unshown_sales: Vec<UnshownSale>,
+    /// How many of those the running commit holds.
+    staged_count: usize,
+    has_unshown_row: bool,
+    /// The block whose clock gives the latest reading of the present time, and when this device executed it.
+    reference_block: Option<(u32, Instant)>,
+    retry_at: Instant,
+}
+
+impl LateSales {
+    pub fn load(store: &Store) -> StoreResult<Self> {
+        let states = store.read_rows(&LATE_SALES, .., Direction::Ascending, usize::MAX)?.into_iter().collect();
+        let stored_sales = store.get_row(&UNSHOWN_SALES, &())?;
+        let load_sale = |&(position, deadline_s)| UnshownSale {
+            position,
+            deadline_s,
+            is_own_price: None,
+            was_current: false,
+            is_from_earlier_run: true,
+        };
+        let unshown_sales = stored_sales.iter().flatten().map(load_sale).collect();
+        Ok(Self { states, unshown_sales, has_unshown_row: stored_sales.is_some(), ..Self::default() })
+    }
+
+    /// Makes this device the seller of the order with this `price`, from the next commit on.
+    pub fn record_own_price(store: &mut Store, price: &Price) {
+        store.put_row(&OWN_PRICE_REFERENCES, &price.reference.to_string(), &());
+    }
+
+    /// Notes the purchases in the unordered `event` whose deadline is `min_deadline_s` or later.
+    pub fn handle_event(&mut self, event: &Event, min_deadline_s: i64) {
+        let deadlines =
+            event.body().payload.items.iter().flat_map(Item::list_purchases).map(|(_, deadline_s)| deadline_s);
+        self.awaited_deadlines.extend(deadlines.filter(|&deadline_s| i64::from(deadline_s) >= min_deadline_s));
+        while self.awaited_deadlines.len() > MAX_AWAITED_COUNT {
+            self.awaited_deadlines.pop_first();
+        }
+    }
+
+    /// Notes a record that this device has just executed or fetched for the first time.
+    pub fn handle_record(
+        &mut self,
+        store: &Store,
+        position: Position,
+        record: &LogRecord,
+        was_current: bool,
+    ) -> StoreResult<()> {
+        let is_sale = store.get_identity().is_some_and(|(genesis, _)| record.is_sale(genesis));
+        let Some(Operation::Purchase(purchase)) = record.as_entry().filter(|_| is_sale).map(|entry| &entry.operation)
+        else {
+            return Ok(());
+        };
+        let (memo, deadline_s) = (purchase.transfer.get_memo(), purchase.terms.deadline_s);
+        let own_price = Price::is_reference(memo).then(|| store.get_row(&OWN_PRICE_REFERENCES, &memo.to_owned()));
+        let is_own_price = own_price.transpose()?.map(|row| row.is_some());
+        if is_own_price == Some(true) || self.awaited_deadlines.contains(&deadline_s) {
+            let sale = UnshownSale { position, deadline_s, is_own_price, was_current, is_from_earlier_run: false };
+            self.unshown_sales.push(sale);
+        }
+        Ok(())
+    }
+
+    /// Notes that a checkpoint has skipped `range`.
+    pub fn handle_skip(&mut self, range: Range<Position>, was_current: bool) {
+        self.skipped_ranges.push((range, was_current));
+    }
+
+    /// Passes the skipped records that `store` has received since the last call to [`Self::handle_record`].
+    fn scan_fetched_records(&mut self, store: &Store) -> StoreResult<()> {
+        for (range, was_current) in std::mem::take(&mut self.skipped_ranges) {
+            let mut fetched = vec![range.clone()];
+            store.get_log_gaps().iter().for_each(|gap| subtract_range(&mut fetched, gap));
+            let mut missing = vec![range];
+            for part in &fetched {
+                subtract_range(&mut missing, part);
+                for (position, record) in store.read_log(part.start, Direction::Ascending, part.clone().count())? {
+                    self.handle_record(store, position, &record, was_current)?;
+                }
+            }
+            self.skipped_ranges
+                .extend(missing.into_iter().filter(|part| !part.is_empty()).map(|part| (part, was_current)));
+        }
+        Ok(())
+    }
+
+    /// Notes that the group's clock read at least `clock_s` at `now`.
+    pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
+        if self.estimate_clock_s(now) < Some(clock_s.into()) {
+            self.reference_block = Some((clock_s, now));
+        }
+    }
+
+    /// Returns the least reading that the group's clock can have, by the blocks that this process has executed.
+    pub fn estimate_clock_s(&self, now: Instant) -> Option<i64> {
+        self.reference_block.map(|(clock_s, time)| i64::from(clock_s) + (now - time).as_secs().cast_signed())
+    }
+
+    /// Returns whether [`Self::stage_commit`] has anything to write.
+    pub fn has_changes(&self) -> bool {
+        self.has_unshown_row || !self.unshown_sales.is_empty() || !self.skipped_ranges.is_empty()
+    }
+
+    /// Judges the sales that the starting commit holds. If it fails or does not show them, the next one judges them again.
+    pub fn stage_commit(&mut self, now: Instant, role: Role, store: &mut Store) -> StoreResult<()> {
+        self.scan_fetched_records(store)?;
+        if !self.has_unshown_row && self.unshown_sales.is_empty() {
+            return Ok(());
+        }
+        (self.staged_count, self.has_unshown_row) = (self.unshown_sales.len(), !self.unshown_sales.is_empty());
+        let row = Vec::from_iter(self.unshown_sales.iter().map(|sale| (sale.position, sale.deadline_s)));
+        match self.has_unshown_row {
+            true => store.put_row(&UNSHOWN_SALES, &(), &row),
+            false => store.delete_row(&UNSHOWN_SALES, &()),
+        }
+        let clock_s = role.voter_clock_s.or_else(|| self.estimate_clock_s(now));
+        // Without a vote, a device cannot tell for how long it was stopped.
+        let is_late = |sale: &&UnshownSale| {
+            clock_s > Some(sale.deadline_s.into()) || sale.is_from_earlier_run && role.voter_clock_s.is_none()
+        };
+        for sale in self.unshown_sales.iter().filter(is_late) {
+            let is_seller = sale.is_own_price.unwrap_or(role.is_sole_till);
+            let is_automatic = is_seller && sale.was_current && !role.is_restored;
+            let state = if is_automatic { State::Undisplayed } else { State::Manual };
+            store.put_row(&LATE_SALES, &sale.position, self.states.entry(sale.position).or_insert(state));
+        }
+        Ok(())
+    }
+
+    /// Notes that clients now see `reported_length` records. Returns whether those include new sales, which a further commit
+    /// must record as shown.
+    pub fn finish_commit(&mut self, reported_length: Position) -> bool {
+        let staged_range = ..std::mem::take(&mut self.staged_count);
+        self.unshown_sales.extract_if(staged_range, |sale| sale.position < reported_length).count() > 0
+    }
+
+    /// Returns `None` unless the sale at `position` is late.
+    pub fn get_state(&self, position: Position) -> Option<State> {
+        self.states.get(&position).copied()
+    }
+
+    /// Iterates over the late sales that staff have not accepted, oldest first.
+    pub fn iter_unaccepted_positions(&self) -> impl DoubleEndedIterator<Item = Position> {
+        self.states.iter().filter(|(_, state)| **state != State::Accepted).map(|(position, _)| *position)
+    }
+
+    /// Starts the delay of the automatic refund, if the sale at `position` has one that has not started.
+    pub fn record_display(&mut self, store: &mut Store, position: Position, now_ms: TimestampMs) {
+        if self.get_state(position) == Some(State::Undisplayed) {
+            self.set_state(store, position, State::RefundAt(now_ms.saturating_add(REFUND_DELAY_MS)));
+        }
+    }
+
+    pub fn set_state(&mut self, store: &mut Store, position: Position, state: State) {
+        self.retry_at = Instant::default();
+        store.put_row(&LATE_SALES, &position, &state);
+        self.states.insert(position, state);
+    }
+
+    /// Leaves every late sale to the staff, because the store is restored and may lack an acceptance.
+    pub fn cancel_refunds(&mut self, store: &mut Store) {
+        for position in Vec::from_iter(self.iter_unaccepted_positions()) {
+            if self.get_state(position) != Some(State::Manual) {
+                self.set_state(store, position, State::Manual);
+            }
+        }
+    }
+
+    /// Returns a sale to refund now. It comes again after an interval, until [`Self::set_state`] changes its state.
+    pub fn poll_refund(&mut self, now: Instant, now_ms: TimestampMs) -> Option<Position> {
+        let is_due = |state: &State| matches!(state, State::RefundAt(time_ms) if *time_ms <= now_ms);
+        let (&position, _) = (now >= self.retry_at).then(|| self.states.iter().find(|(_, state)| is_due(state)))??;
+        self.retry_at = now + REFUND_RETRY_INTERVAL;
+        Some(position)
+    }
+}
