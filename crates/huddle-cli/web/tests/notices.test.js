@@ -102,3 +102,18 @@ test("the live page shows no quorum once every phone sleeps", async () => {
   for (let index = 0; index < 4; index++) await clickButton(page.locator(`#phone-${index}`), "Sleep");
   await waitForText(page, "No quorum: no phone is awake");
 });
+
+test("deleting what may be the last copy of a log needs a confirmation", async (context) => {
+  const { Ann, Ben } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev"]);
+  await Ben.killNode();
+  await Ann.runLine("dissolve");
+  const page = await Ann.openWallet();
+  await waitForText(page, "This group is dissolved");
+  await selectTab(page, "More");
+  await clickButton(page, "Delete from this device");
+  await submitForm(page);
+  await waitForDialogText(page, "another member may lack entries");
+  await page.getByLabel("even if this is the last copy").check();
+  await submitForm(page);
+  await waitForText(page, "Pay the people around you");
+});

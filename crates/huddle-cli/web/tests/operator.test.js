@@ -136,6 +136,12 @@ test("settlement pays each vendor its sales, and accuses nobody", async () => {
     paths.push(await downloadFile(staff, "Save the statement"));
   }
   const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions);
-  for (const line of ["Tacos 44.20", "Coffee 19.00", "replacement tickets 26.00", "provisional 24.80", "Overdrawn 0.00"])
+  for (const line of [
+    "Tacos 44.20",
+    "Coffee 19.00",
+    "replacement tickets 26.00",
+    "provisional 24.80",
+    "Overdrawn 0.00",
+  ])
     assert.ok(output.replace(/ +/g, " ").includes(`${line} EUR`), output);
 });

@@ -65,8 +65,10 @@ for (const hasPrice of [true, false]) {
     await readOrder(page, "8.00 EUR");
     for (let index = 0; index < 2; index++) await submitForm(page, values);
     await waitForDialogText(page, "You already paid this as order");
-    await confirmRepeat(page);
     await waitForText(page, "Left on your ticket42.00 EUR");
+    // A price code is paid only once, so only the stall's code can be repeated.
+    if (hasPrice) return;
+    await confirmRepeat(page);
     await submitForm(page);
     await waitForText(page, "Left on your ticket34.00 EUR");
   });
@@ -252,8 +254,8 @@ async function openPaidCodeAfterDeletion(context) {
 test("in range, the form names the order of a price code that a deleted store paid", async (context) => {
   const { till, customer, page } = await openPaidCodeAfterDeletion(context);
   await submitForm(page);
-  // The history can arrive after the form's timeout, and the first question then names no order.
-  await page.getByRole("dialog").getByRole("checkbox").waitFor();
+  // The history can arrive after the form's timeout, and the first message then names no order.
+  await waitForDialogText(page, /You already paid this as order|cannot tell whether you already sent this/);
   await customer.waitForStatus((status) => status.is_current);
   await submitForm(page);
   await waitForDialogText(page, "You already paid this as order");
@@ -272,8 +274,8 @@ test("a price code that a deleted store paid is not paid again, and its order is
   await readOrder(page, "8.00 EUR");
   await waitForText(page, "Left on your ticket40.00 EUR");
   assert.equal((await till.runJson("balance")).final, 1000);
-  await customer.runLine(`buy ${priceCode} 8`);
-  assert.equal((await till.runJson("balance")).final, 1800);
+  await assert.rejects(customer.runLine(`buy ${priceCode} 8`), { code: 3 });
+  assert.equal((await till.runJson("balance")).final, 1000);
 });
 
 for (const offsetMs of [120_000, -120_000]) {

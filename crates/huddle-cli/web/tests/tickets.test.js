@@ -48,9 +48,9 @@ test("a purchase that lapsed is still listed after a reload", async () => {
   await ada.waitForTimeout(2000);
   await runCommand("buy", stallCode, "7", "--lapse-after=5", "--no-wait", getDataOption("ada"));
   await (await waitForItem(ada, "Your groups", "Tacos")).click();
-  await waitForItem(ada, "Activity", "7.00 EUR", "Not executed", "Nothing was paid");
+  await waitForItem(ada, "Activity", "7.00 EUR", "Not sent", "did not answer in time");
   await ada.reload();
-  await waitForItem(ada, "Activity", "7.00 EUR", "Not executed", "Nothing was paid");
+  await waitForItem(ada, "Activity", "7.00 EUR", "Not sent", "did not answer in time");
 });
 
 test("a member that left sees a later refund, and no closing balance", async () => {

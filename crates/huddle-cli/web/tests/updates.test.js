@@ -14,16 +14,17 @@ import {
 } from "./devices.js";
 import { clickButton, joinGroup, pasteCode, readOrder, submitForm, waitForItem } from "./harness.js";
 
-test("the Charge card shows each payment of its code, their refunds, and the stall's closing", async (context) => {
+test("the Charge card shows the one payment of its code, its refund, and the stall's closing", async (context) => {
   const { till, customer } = await openStall(context);
   const page = await till.openWallet();
   const code = await showPriceCode(page, "8");
   await customer.runLine(`buy ${code} 8`);
-  await customer.runLine(`buy ${code} 8`);
-  await waitForDialogText(page, "This code was paid 2 times");
-  await till.runLine(`refund ${await findLastPayment(customer)}`);
+  const position = await findLastPayment(customer);
+  await assert.rejects(customer.runLine(`buy ${code} 8`), { code: 3 });
+  await readOrder(page, "8.00 EUR");
+  await till.runLine(`refund ${position}`);
   await waitForDialogText(page, "8.00 EUR refunded");
-  assert.equal(await page.locator("dialog .order.final").count(), 1);
+  assert.equal(await page.locator("dialog .order.final").count(), 0);
   await clickButton(page, "Close");
   await showPriceCode(page, "3");
   await till.runLine("dissolve");
@@ -39,7 +40,7 @@ test("a second customer's payment of a price code is rejected, and its value ret
   await waitForDialogText(page, "left to spend");
   await customer.runLine(`buy ${code} 8`);
   await submitForm(page);
-  await page.locator(".order.rejected").getByText("Another customer has already paid this code").waitFor();
+  await page.locator(".order.rejected").getByText("This code was already paid").waitFor();
   await waitForText(page, "Left on your ticket10.00 EUR");
   await readOrder(tillPage, "8.00 EUR");
   assert.equal(await tillPage.locator("dialog .order.final").count(), 1);

@@ -14,10 +14,11 @@ import { createStateBadge, describeReason } from "./states.js";
 /** @import { Schemas } from "../common/http.js" */
 /** @import { EntryFeed } from "./entry-feed.js" */
 /** @import { Group } from "./group.js" */
+/** @import { State, Submission } from "./states.js" */
 /** @typedef {{title: string, amount?: string, memo?: string, customer?: string}} Summary */
 
 /** The memo that a price code sets, which means nothing to people. */
-const PRICE_REFERENCE = /^price:[0-9a-f]{8}$/;
+const PRICE_REFERENCE = /^price:[0-9a-f]{8}(-[0-9]+)?$/;
 const MAX_LISTED_NAMES = 3;
 
 /** @type {Partial<Record<Schemas["WaitReason"], string>>} */
@@ -64,7 +65,7 @@ export function createSalesRows(group) {
  * @returns {(Element | false)[]}
  */
 function createFeedRows(group, feed, entries, emptyText) {
-  /** @type {(submission: Schemas["SubmissionView"]) => number} */
+  /** @type {(submission: Submission) => number} */
   const getTimeMs = ({ state, failed_at_ms: timeMs }) => (state === "pending" ? Number.MAX_VALUE : (timeMs ?? 0));
   const submissions = [...group.submissions.values()]
     .reverse()
@@ -90,6 +91,7 @@ function createFeedRows(group, feed, entries, emptyText) {
  * @returns {boolean} False if another entry shows the same effect, or the entry means nothing to this user.
  */
 function isListed(group, { kind, result, counterparty }) {
+  if (kind === "void") return false;
   if (group.status.is_customer) return kind === "transfer" || kind === "deposit";
   const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
   return result !== "applied" || !(isOwnDeposit || ["resume", "barrier", "suspend", "leave"].includes(kind));
@@ -97,7 +99,7 @@ function isListed(group, { kind, result, counterparty }) {
 
 /**
  * @param {Group} group
- * @param {Schemas["SubmissionView"]} submission
+ * @param {Submission} submission
  * @returns {Element}
  */
 function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: failedAtMs, waiting_for: waitReason }) {
@@ -167,11 +169,11 @@ function createEntryBadge({ kind, result }) {
 
 /**
  * @param {string | undefined} amount
- * @param {Schemas["SubmissionState"]} state
+ * @param {State} state
  * @returns {Element}
  */
 function createAmount(amount, state) {
-  return createElement(state === "rejected" || state === "failed" ? "s" : "span", {}, amount);
+  return createElement(state === "pending" || state === "applied" ? "span" : "s", {}, amount);
 }
 
 /**

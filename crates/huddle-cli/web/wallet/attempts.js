@@ -3,6 +3,7 @@
 import { createElement } from "../common/dom.js";
 import { formatTime } from "../common/format.js";
 import { ApiError, fetchJson, fetchOptionalJson, waitForDelay } from "../common/http.js";
+import { getState } from "./states.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /**
@@ -198,14 +199,14 @@ export class FormAttempts {
   }
 
   /**
-   * Replaces the id if its submission has ended with no effect.
+   * Replaces the id if its submission has no effect. That includes a withdrawn one, because no other store has this id.
    * @returns {Promise<boolean>} Whether an earlier attempt of this form is pending or applied.
    */
   async resolveLastAttempt() {
     if (!this.#wasSent) return false;
     /** @type {Schemas["SubmissionView"] | undefined} */
     const submission = await fetchOptionalJson(`${this.#groupPath}/submissions/${this.#id}`);
-    if (submission?.state === "pending" || submission?.state === "applied") return true;
+    if (submission && ["pending", "applied"].includes(getState(submission))) return true;
     if (submission) [this.#id, this.#wasSent] = [crypto.randomUUID(), false];
     return false;
   }

@@ -4,9 +4,11 @@ import { formatMoney } from "../common/format.js";
 import { fetchJson, fetchOptionalJson, sendRequest, waitForDelay } from "../common/http.js";
 import { completeRefundedAmount, EntryFeed } from "./entry-feed.js";
 import { renderQrCode } from "./qr-code.js";
+import { getState } from "./states.js";
 import { fetchTickets, sumRemainders } from "./tickets.js";
 
 /** @import { Schemas } from "../common/http.js" */
+/** @import { Submission } from "./states.js" */
 /** @import { TicketList } from "./tickets.js" */
 
 /** Other members' balances and the list of missing voters change with no line on the stream. */
@@ -14,7 +16,7 @@ export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 export const MAX_PAGE_SIZE = 1000;
 const STREAM_LOCK = "huddle-stream";
-const ENDED_PHASES = ["left", "expelled", "dissolved", "halted", "archived"];
+const ENDED_PHASES = ["left", "expelled", "dissolved", "halted", "archived", "join_withdrawn"];
 
 /**
  * @param {Schemas["Status"]["phase"]} phase
@@ -78,7 +80,7 @@ export class Group extends EventTarget {
   stallCode;
   /** @type {Schemas["Status"] | undefined} The stall on this device that replaces this one. */
   replacement;
-  /** @type {Map<string, Schemas["SubmissionView"]>} The pending and then the failed submissions, oldest first. */
+  /** @type {Map<string, Submission>} The submissions that no entry describes: the pending ones, and those given up. */
   submissions = new Map();
   /** @type {Set<string>} The submissions that this screen has sent or listed as pending, and not yet listed as final. */
   unconfirmedIds = new Set();
@@ -91,6 +93,8 @@ export class Group extends EventTarget {
   /** @type {Map<number, Schemas["EntryView"] | undefined>} The payments that `submissions` refund, as first fetched. */
   refundedPayments = new Map();
 
+  /** @type {Map<string, Submission>} The submissions whose entries are voids, which state no amount or payee. */
+  #voidedSubmissions = new Map();
   #requestRefresh = () => {};
 
   /**
@@ -166,6 +170,7 @@ export class Group extends EventTarget {
     await this.#loadSubmissions();
     await this.history.loadEntries();
     for (const entry of this.history.entries) this.submissions.delete(entry.submission_id ?? "");
+    await this.#loadVoidedSubmissions();
     for (const { id, state } of this.submissions.values()) if (state === "pending") this.unconfirmedIds.add(id);
   }
 
@@ -243,10 +248,26 @@ export class Group extends EventTarget {
   /** @returns {Promise<void>} */
   async #loadSubmissions() {
     /** @type {Schemas["SubmissionView"][]} */
-    const pending = await fetchJson("GET", `${this.path}/submissions`);
-    /** @type {Schemas["SubmissionView"][]} */
-    const failed = await fetchJson("GET", `${this.path}/submissions?state=failed`);
-    this.submissions = new Map([...pending, ...failed].map((submission) => [submission.id, submission]));
+    const submissions = [];
+    // In the order of a submission's states, so that one which changes in between is not missed.
+    for (const state of ["pending", "withdrawn", "failed"])
+      submissions.push(...(await fetchJson("GET", `${this.path}/submissions?state=${state}`)));
+    this.submissions = new Map(submissions.map((each) => [each.id, { ...each, state: getState(each) }]));
+  }
+
+  /** @returns {Promise<void>} */
+  async #loadVoidedSubmissions() {
+    for (const { kind, submission_id: id, position, unix_time_ms: timeMs } of this.history.entries.toReversed()) {
+      if (kind !== "void" || !id) continue;
+      /** @type {Submission} */
+      const submission = this.#voidedSubmissions.get(id) ?? {
+        failed_at_ms: timeMs,
+        failed_at_log_length: position,
+        ...(await fetchJson("GET", `${this.path}/submissions/${id}`)),
+      };
+      this.#voidedSubmissions.set(id, submission);
+      this.submissions.set(id, submission);
+    }
   }
 
   /**

@@ -1,7 +1,7 @@
 // Forms that create, join and leave a group.
 
 import { createElement } from "../common/dom.js";
-import { fetchJson, sendRequest } from "../common/http.js";
+import { ApiError, fetchJson, sendRequest } from "../common/http.js";
 import { createField, loadDialog, openForm } from "./dialog.js";
 import { showGroup, showHome } from "./navigation.js";
 import { createMemberSelect, parseAmount } from "./payments.js";
@@ -120,7 +120,7 @@ export function openCancelJoinForm(group) {
     /** @type {Schemas["Status"]} */
     const status = await fetchJson("POST", `${group.path}/leave`);
     // The group may have admitted this device meanwhile, which then leaves as any member does.
-    if (status.phase === "left") await sendRequest(group.path, { method: "DELETE" }).then(showHome);
+    if (status.phase === "join_withdrawn") await sendRequest(group.path, { method: "DELETE" }).then(showHome);
   };
   openForm({ title: "Cancel the join", fields, submitLabel: "Cancel the join", submit });
 }
@@ -133,10 +133,20 @@ export function openCancelJoinForm(group) {
 export function openDeleteForm(groupId, statementButton) {
   const text =
     "This erases the group’s record from this device for good. Its statement and receipts prove what you are owed, so save them first.";
-  const submit = () => sendRequest(`/v1/groups/${groupId}?discard_records=true`, { method: "DELETE" }).then(showHome);
+  const checkbox = createElement("input", { type: "checkbox" });
+  const label = createElement("label", { class: "choice" }, checkbox, "Delete it even if this is the last copy");
+  const confirmation = createElement("div", { class: "field", hidden: true }, label);
+  const submit = async () => {
+    const query = `discard_records=true&discard_last_copy=${checkbox.checked}`;
+    await sendRequest(`/v1/groups/${groupId}?${query}`, { method: "DELETE" }).catch((error) => {
+      if (error instanceof ApiError && error.code === "unconfirmed_copy") confirmation.hidden = false;
+      throw error;
+    });
+    showHome();
+  };
   openForm({
     title: "Delete the group",
-    fields: [createElement("p", {}, text), statementButton],
+    fields: [createElement("p", {}, text), statementButton, confirmation],
     submitLabel: "Delete",
     submit,
   });

@@ -61,6 +61,12 @@ const PHASE_NOTICES = {
     title: "You left this group",
     text: "Your balance stays on record. Ask a member for the closing statement.",
   },
+  join_withdrawn: {
+    tone: "neutral",
+    icon: "lock",
+    title: "The join is cancelled",
+    text: "If you joined this group on another device, that account is still open.",
+  },
   expelled: {
     tone: "rejected",
     icon: "warning",
@@ -155,6 +161,7 @@ export function createNotices(group) {
       }),
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
+    createWithdrawalNotice(group),
     createVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
@@ -176,6 +183,16 @@ function createConditionAction(group) {
   return (
     group.isVendorStaff() && !group.replacement && createButton("Till lost? Reopen here", () => openReopenForm(group))
   );
+}
+
+/**
+ * @param {Group} group
+ * @returns {Element | undefined}
+ */
+function createWithdrawalNotice({ status: { withdrawn_request: request } }) {
+  if (!request) return undefined;
+  const text = `It was pending in the backup that this phone restored. If you still want to ${request}, do that again.`;
+  return createNotice({ tone: "pending", icon: "warning", title: `Your request to ${request} was not sent`, text });
 }
 
 /**

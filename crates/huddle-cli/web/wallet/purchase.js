@@ -20,8 +20,11 @@ import { checkFunds, createTicketNotices, fetchTickets, sumRemainders, waitForCu
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
+/** @import { State, Submission } from "./states.js" */
 
 const FUNDS_POLL_INTERVAL_MS = 500;
+/** The node gave the purchase up because another one of this account was paid. */
+const REPEAT_REASONS = ["already_paid", "earlier_purchase_applied"];
 
 export const HELD_VALUE_TEXT =
   "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement.";
@@ -73,10 +76,14 @@ export async function openPurchaseForm(code, preview, ticket) {
   const [{ balance, list }, knownSale] = [await fetchFunds(), await findPaidCode()];
   // An account at the stall may have been credited since this node last heard it.
   const mayHaveCredits = Boolean(balance) && list.tickets.length > 0;
-  const notices = [knownSale?.entry && createRepeatNotice(knownSale.entry), ...createTicketNotices(list)];
+  const notices = createTicketNotices(list);
   const title = "Pay a stall";
+  if (knownSale?.entry) {
+    openDialog(title, createPaidCodeNotice(knownSale.entry));
+    return;
+  }
   const name = createElement("strong", {}, settings.name);
-  if (!mayHaveCredits && sumFunds({ balance, list }) === 0 && !notices.some(Boolean)) {
+  if (!mayHaveCredits && sumFunds({ balance, list }) === 0 && notices.length === 0) {
     const text = `This device has no ticket with money left that “${settings.name}” accepts. Add a ticket first.`;
     openDialog(title, createAlert(text));
     return;
@@ -110,13 +117,16 @@ export async function openPurchaseForm(code, preview, ticket) {
   /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
   const submitPurchase = async (amount) => {
     if (!(await attempts.resolveLastAttempt())) {
-      const earlier = (await attempts.findEarlierAttempt(buildRequest(amount), joinStall)) ?? (await findPaidCode());
+      const earlier = await attempts.findEarlierAttempt(buildRequest(amount), joinStall);
+      const sale = (await findPaidCode())?.entry;
+      if (sale)
+        throw new Error(`You already paid this as order ${sale.order_number}. For another, ask for a new code.`);
       // A new submission would also be paid if the pending one became final just before the node got it.
       if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? "")) {
         await fetchJson("POST", `${groupPath}/wake`);
         return earlier.submission;
       }
-      if (earlier?.submission.id !== knownSale?.submission.id) attempts.checkRepeat(earlier);
+      attempts.checkRepeat(earlier);
       await checkCurrentFunds(amount).catch(async (error) => {
         if (!mayHaveCredits) throw error;
         // Without a current balance the node keeps the purchase, and judges it once the stall answers.
@@ -174,8 +184,8 @@ function sumFunds({ balance, list }) {
  * @param {Schemas["EntryView"]} sale This device's payment of the scanned price code.
  * @returns {HTMLElement}
  */
-function createRepeatNotice(sale) {
-  const text = `It is order ${sale.order_number} of ${formatTime(sale.unix_time_ms)}. Pay only if you want a second one.`;
+function createPaidCodeNotice(sale) {
+  const text = `It is order ${sale.order_number} of ${formatTime(sale.unix_time_ms)}. For another, ask the vendor for a new code.`;
   return createNotice({ tone: "pending", icon: "warning", title: "You already paid this code", text });
 }
 
@@ -200,7 +210,7 @@ export function createOrderCard(group, sale) {
 }
 
 /**
- * @param {Schemas["SubmissionView"]} submission
+ * @param {Submission} submission
  * @param {Schemas["EntryView"]} [entry]
  * @returns {boolean} Whether `submission` failed after `entry` was final. Earlier releases stored only the time.
  */
@@ -227,7 +237,8 @@ export function createPurchaseCard(group) {
   // The result of such an attempt is that of the other one, unless that paid another code.
   const duplicateIds = purchases
     .filter(
-      ({ reason, request }) => (reason === "already_paid" && !isUnpaidPriceCode(request)) || reason === "superseded",
+      ({ reason, request }) =>
+        (REPEAT_REASONS.includes(reason ?? "") && !isUnpaidPriceCode(request)) || reason === "superseded",
     )
     .map(({ id }) => id);
   const submissions = purchases.filter(({ id }) => !duplicateIds.includes(id));
@@ -264,7 +275,7 @@ export function createPurchaseCard(group) {
 
 /**
  * @param {Group} group
- * @param {Schemas["SubmissionState"]} state
+ * @param {State} state
  * @param {number | null} [amount]
  * @param {string | null} [reason]
  * @returns {HTMLElement | undefined}

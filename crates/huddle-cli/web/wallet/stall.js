@@ -51,7 +51,7 @@ export function openChargeForm(group) {
 }
 
 /**
- * Shows a price code, and in its place the order of each sale that has its reference and its amount.
+ * Shows a price code, and in its place the order of the sale that has its reference and its amount.
  * @param {Group} group
  * @param {number} amount
  * @returns {Promise<void>}
@@ -102,11 +102,7 @@ async function openPriceDialog(group, amount) {
     const sales = (await Promise.all([...positions].map((position) => group.fetchEntry(position)))).flatMap(
       (sale) => sale ?? [],
     );
-    sales.sort((left, right) => left.position - right.position);
-    const paidCount = sales.filter((sale) => sale.refunded_amount !== sale.amount).length;
-    const [title, text] = [`This code was paid ${paidCount} times`, "Serve each order, or refund it under Sales."];
     return [
-      paidCount > 1 && createNotice({ tone: "pending", icon: "warning", title, text }),
       ...sales.map((sale) => createOrderCard(group, sale)),
       group.stallCode && createButton("Next customer", () => openChargeForm(group), "primary"),
     ];

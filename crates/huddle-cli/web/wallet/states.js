@@ -5,11 +5,15 @@ import { createBadge } from "./components.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
-/** @type {Record<Schemas["SubmissionState"], Parameters<typeof createBadge>[0]>} */
+/** @typedef {Schemas["SubmissionState"] | "withdrawn"} State Here `pending` excludes a withdrawn submission. */
+/** @typedef {Omit<Schemas["SubmissionView"], "state"> & {state: State}} Submission */
+
+/** @type {Record<State, Parameters<typeof createBadge>[0]>} */
 const STATE_BADGES = {
   pending: { text: "Pending", tone: "pending", icon: "clock" },
   applied: { text: "Final", tone: "final" },
   rejected: { text: "Rejected", tone: "rejected", icon: "cross" },
+  withdrawn: { text: "Not sent", tone: "rejected", icon: "cross" },
   failed: { text: "Not executed", tone: "rejected", icon: "cross" },
 };
 
@@ -18,13 +22,16 @@ const REASON_TEXTS = {
   dissolved: "The group was closed first. Nothing was paid.",
   draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
   already_paid: "The earlier attempt was paid, so this one was not.",
-  superseded: "A later attempt replaced this one. Nothing was paid.",
-  lapsed: "The stall did not answer in time: it is closed or out of range. Nothing was paid.",
-  price_code_paid: "Another customer has already paid this code. Nothing was paid. Ask the vendor for a new one.",
+  earlier_purchase_applied: "An earlier purchase was paid in the meantime. If you want this one too, pay again.",
+  superseded: "A later attempt replaced this one.",
+  lapsed: "The stall did not answer in time: it is closed or out of range.",
+  price_code_paid: "This code was already paid. Ask the vendor for a new one.",
+  price_code_expired: "This code is too old. Ask the vendor for a new one.",
+  ticket_restricted: "A ticket pays only the stall, not its members.",
   ticket_blocked: "The ticket is blocked. Ask the operator.",
   ticket_unconfirmed:
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
-  store_restored: "It was waiting or had failed before this phone's records were restored. Nothing was paid.",
+  store_restored: "This phone's records were restored, so it did not send this again.",
   ambiguous_participants: "A member joined or left around that time. Nobody was asked to pay. Split it again.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
   ticket_used: "Another device used this ticket here. Pay from that device.",
@@ -43,7 +50,15 @@ const REASON_TEXTS = {
 };
 
 /**
- * @param {Schemas["SubmissionState"]} state
+ * @param {Schemas["SubmissionView"]} submission
+ * @returns {State}
+ */
+export function getState({ state, is_withdrawn: isWithdrawn }) {
+  return isWithdrawn ? "withdrawn" : state;
+}
+
+/**
+ * @param {State} state
  * @param {boolean} hasTick Only money that moved between members gets one.
  * @returns {HTMLElement}
  */
