@@ -239,6 +239,8 @@ proptest! {
                 let has_drawn = !stall.get_account(account.account).draws.is_empty();
                 let may_bear = !is_restricted && (has_drawn || payees.contains(&account.account));
                 prop_assert!(account.disputed == 0 || account.account == FOUNDER || may_bear, "{account:?}");
+                let is_other_bearer = !is_restricted && group.accounts[0].disputed > 0 && payees.contains(&account.account);
+                prop_assert!(!is_other_bearer || account.balance == 0 || account.disputed > 0 && is_named, "{account:?}");
             }
         }
     }
