@@ -26,6 +26,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct SimulatedEnvironment {
     pub scheduler: Arc<Scheduler>,
     pub device_id: DeviceId,
+    pub started_at: Instant,
     pub rng: Arc<Mutex<Rng>>,
     pub verifier: Arc<dyn Verifier>,
     pub commit_latency: Duration,
@@ -34,7 +35,7 @@ pub struct SimulatedEnvironment {
 
 impl Environment for SimulatedEnvironment {
     fn read_monotonic(&self) -> Instant {
-        self.scheduler.get_time()
+        Instant::default() + (self.scheduler.get_time() - self.started_at)
     }
 
     fn measure_suspend(&self, _: Instant) -> Duration {
@@ -55,7 +56,7 @@ impl Environment for SimulatedEnvironment {
 
     fn schedule_deadline(&self, deadline: Instant) {
         self.scheduler.update_process(self.device_id, |process, now| {
-            let deadline = deadline.max(now + MIN_TIMER_DELAY);
+            let deadline = (self.started_at + (deadline - Instant::default())).max(now + MIN_TIMER_DELAY);
             process.deadline = Some(process.deadline.map_or(deadline, |current| current.min(deadline)));
         });
     }

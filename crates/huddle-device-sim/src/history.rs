@@ -65,8 +65,8 @@ pub struct History {
     pub submissions: Vec<Submission>,
     /// Every entry that any device has shown as final, by group and position.
     pub entries: BTreeMap<(GroupIndex, u64), EntryView>,
-    /// Each acknowledged intent whose store no fault has taken since.
-    pub intents: BTreeMap<(UserId, GroupIndex), Intent>,
+    /// Each acknowledged intent that the user's present store holds, with whether its backup holds it too.
+    pub intents: BTreeMap<(UserId, GroupIndex), (Intent, bool)>,
     /// The statements that users saved during the run, which may be stale.
     pub saved_statements: Vec<String>,
     /// Whether an earlier device of any user has run again, so that nobody may confirm a device.
@@ -75,6 +75,10 @@ pub struct History {
 }
 
 impl History {
+    pub fn forget_intents(&mut self, user: UserId) {
+        self.intents.retain(|&(each, _), _| each != user);
+    }
+
     pub fn iter_submissions_mut(&mut self, user: UserId) -> impl Iterator<Item = &mut Submission> {
         self.submissions.iter_mut().filter(move |submission| submission.user == user)
     }

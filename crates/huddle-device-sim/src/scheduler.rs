@@ -21,6 +21,8 @@ pub struct Process {
     /// `None` while it opens.
     pub device: Option<Arc<Device>>,
     pub directory: PathBuf,
+    /// The origin of its monotonic clock.
+    pub started_at: Instant,
     pub deadline: Option<Instant>,
     /// Each job with the time at which it runs.
     pub jobs: VecDeque<(Instant, Job)>,
@@ -133,11 +135,17 @@ impl Scheduler {
     /// Handles the next input. Returns false, with the time at `limit`, if there is none until then.
     pub fn run_next_input(&self, limit: Instant) -> bool {
         let Some((id, input)) = self.lock_state().poll_input(limit) else { return false };
-        let get_device = |process: &mut Process, _| process.device.clone().filter(|_| process.suspended_at.is_none());
-        let Some(device) = self.update_process(id, get_device).flatten() else { return true };
+        let get_device = |process: &mut Process, _| {
+            Some((process.device.clone().filter(|_| process.suspended_at.is_none())?, process.started_at))
+        };
+        let Some((device, started_at)) = self.update_process(id, get_device).flatten() else { return true };
         self.run_on_device(id, || match input {
             Input::Frame(Delivery { source, payload, time, .. }) => {
-                device.handle_frames(&[Frame { source, arrival_time: time, payload: &payload }]);
+                device.handle_frames(&[Frame {
+                    source,
+                    arrival_time: Instant::default() + (time - started_at),
+                    payload: &payload,
+                }]);
             }
             Input::Timeout => device.handle_timeout(),
             Input::Job(job) => {

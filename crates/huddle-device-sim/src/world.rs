@@ -215,9 +215,11 @@ impl World {
             return;
         }
         self.trace(format_args!("{} starts", self.format_device(device)));
+        let started_at = self.scheduler.get_time();
         let environment = Arc::new(SimulatedEnvironment {
             scheduler: self.scheduler.clone(),
             device_id: device,
+            started_at,
             rng: Arc::new(Mutex::new(Rng::from_rng(&mut self.rng))),
             verifier: self.verifier.clone(),
             commit_latency: self.choose_duration(1..30),
@@ -226,7 +228,7 @@ impl World {
         let directory = self.devices[device].directory.clone();
         let config = disk::build_node_config(&directory);
         self.scheduler.lock_state().processes[device] =
-            Some(Process { directory, crash_countdown, ..Process::default() });
+            Some(Process { directory, started_at, crash_countdown, ..Process::default() });
         let result = self.scheduler.run_on_device(device, || Device::open(config, environment.clone(), environment));
         let opened = result.unwrap_or_else(|error| panic!("device{device} does not open: {error}"));
         self.scheduler.update_process(device, |process, _| process.device = Some(opened.clone()));

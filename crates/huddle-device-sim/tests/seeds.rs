@@ -5,9 +5,6 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 const SEED_COUNT: u64 = 64;
 
-/// The oracles that bugs 151, 803 and 871 still violate.
-const VIOLATED_ORACLES: &[&str] = &["executions", "membership", "settlement", "tickets"];
-
 /// The seeds must reach each of these, or else they show little.
 const REQUIRED_COUNTS: &[&str] = &[
     "answer.applied.ok",
@@ -46,8 +43,7 @@ const REQUIRED_COUNTS: &[&str] = &[
 fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
     let reports: Vec<Report> = (0..SEED_COUNT).into_par_iter().map(run_seed).collect();
     for (seed, report) in reports.iter().enumerate() {
-        let is_expected = |oracle| VIOLATED_ORACLES.contains(oracle);
-        assert!(report.violations.keys().all(is_expected), "seed {seed}: {:?}", report.violations);
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
     }
     let counts = sum_counts(&reports);
     let missing = Vec::from_iter(REQUIRED_COUNTS.iter().filter(|name| !counts.contains_key(*name)));

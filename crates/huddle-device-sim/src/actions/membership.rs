@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::stalls::save_statement_of;
 use crate::history::Intent;
-use crate::world::{DeviceId, GroupIndex, KnownGroup, UserId, World};
+use crate::world::{DeviceId, GroupIndex, UserId, World};
 
 /// Has any current host of `group` create an invite.
 pub fn create_invite(world: &mut World, group: GroupIndex) -> Option<Invite> {
@@ -52,7 +52,7 @@ pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Opti
         format!("{} with {} invite", world.format_group(group), if new_invite.is_some() { "a new" } else { "an old" });
     world.call_node(device, "join", arguments, |node| node.join_group(&invite, &format!("user{user}")))?.ok()?;
     if new_invite.is_some() {
-        world.history.intents.insert((user, group), Intent::Join);
+        world.history.intents.insert((user, group), (Intent::Join, false));
     }
     Some(())
 }
@@ -63,15 +63,13 @@ pub fn leave_group(world: &mut World) -> Option<()> {
     let leave = |group: &Group| group.update(Engine::leave).and_then(|()| group.get_status());
     // A withdrawn join says nothing about an account that the key has opened elsewhere.
     if world.call_group(device, "leave", group, leave)?.ok()?.phase != Phase::JoinWithdrawn {
-        world.history.intents.insert((user, group), Intent::Leave);
+        world.history.intents.insert((user, group), (Intent::Leave, false));
     }
     Some(())
 }
 
 pub fn dissolve_group(world: &mut World) -> Option<()> {
-    let is_stall_staff =
-        |group: &KnownGroup, status: &Status| group.vendor.is_some() && !status.is_customer && !has_ended(status);
-    let (_, device, group) = world.choose_membership(is_stall_staff)?;
+    let (_, device, group) = world.choose_membership(|_, status| !status.is_customer && !has_ended(status))?;
     request_dissolution(world, device, group)
 }
 

@@ -19,6 +19,7 @@ pub const FAULTS: &[Step] = &[
     (7, process::arm_crash),
     (2, process::suspend_device),
     (3, process::enter_background),
+    (1, process::step_wall_clock),
     (5, network::disconnect_device),
     (2, network::partition_devices),
     (3, storage::restore_backup),

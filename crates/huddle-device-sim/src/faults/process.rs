@@ -1,4 +1,4 @@
-//! Processes that are killed, crash between two writes, or sleep.
+//! Processes that are killed, crash between two writes, or sleep, and clocks that step.
 
 use huddle_engine::Engine;
 use huddle_node::Node;
@@ -79,4 +79,14 @@ pub fn enter_background(world: &mut World) -> Option<()> {
         world.call_node(device, "enter_foreground", "", |node| Ok(()).inspect(|()| node.enter_foreground()));
     });
     Some(())
+}
+
+/// Sets a device's wall clock up to a day forward or back, until its next start.
+pub fn step_wall_clock(world: &mut World) -> Option<()> {
+    let (_, device) = world.choose_user(|_, _| true)?;
+    let limit_ms = world.choose([30_000, 86_400_000])?;
+    let offset_ms = world.rng.random_range(-limit_ms..limit_ms);
+    world
+        .call_node(device, "set_clock_offset", offset_ms, |node| Ok(()).inspect(|()| node.set_clock_offset(offset_ms)))
+        .map(drop)
 }

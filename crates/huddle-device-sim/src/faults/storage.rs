@@ -10,7 +10,8 @@ use crate::disk;
 use crate::world::{DeviceId, UserId, World};
 
 pub fn save_backup(world: &mut World) -> Option<()> {
-    let (_, device) = world.choose_user(|_, _| true)?;
+    let (user, device) = world.choose_user(|_, _| true)?;
+    world.history.intents.range_mut((user, 0)..(user + 1, 0)).for_each(|(_, (_, is_in_backup))| *is_in_backup = true);
     world.trace(format_args!("{} saves a backup", world.format_device(device)));
     disk::save_backup(&world.devices[device].directory);
     Some(())
@@ -22,7 +23,12 @@ pub fn restore_backup(world: &mut World) -> Option<()> {
     let directory = world.devices[device].directory.clone();
     world.stop_device(device);
     disk::restore_backup(&directory, &directory);
+    retain_backup_intents(world, user);
     start_after_store_loss(world, user, device, "restore")
+}
+
+fn retain_backup_intents(world: &mut World, user: UserId) {
+    world.history.intents.retain(|&(each, _), &mut (_, is_in_backup)| each != user || is_in_backup);
 }
 
 /// Removes everything but the key from a data directory.
@@ -31,6 +37,7 @@ pub fn wipe_device(world: &mut World) -> Option<()> {
     world.stop_device(device);
     let directory = &world.devices[device].directory;
     disk::copy_key(directory, directory);
+    world.history.forget_intents(user);
     start_after_store_loss(world, user, device, "wipe")
 }
 
@@ -53,9 +60,11 @@ pub fn replace_device(world: &mut World) -> Option<()> {
     let [old_directory, directory] = [old_device, device].map(|each| world.devices[each].directory.clone());
     if disk::has_backup(&old_directory) && world.rng.random_bool(0.5) {
         disk::restore_backup(&old_directory, &directory);
+        retain_backup_intents(world, user);
         return start_after_store_loss(world, user, device, "replace_from_backup");
     }
     disk::copy_key(&old_directory, &directory);
+    world.history.forget_intents(user);
     start_after_store_loss(world, user, device, "replace_from_key")
 }
 
@@ -71,15 +80,16 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
     if world.rng.random_bool(0.5) {
         world.stop_device(world.users[user].device);
         world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_device = true);
+        world.history.forget_intents(user);
         return start_after_store_loss(world, user, device, "return_to_old_device");
     }
     world.count("fault.second_device");
     // The old device may have a pending join or leave of its own.
-    world.history.intents.retain(|&(each, _), _| each != user);
+    world.history.forget_intents(user);
     world.start_device(device, None);
     let duration = choose_fault_duration(world);
     world.schedule_repair(duration, move |world| {
-        world.history.intents.retain(|&(each, _), _| each != user);
+        world.history.forget_intents(user);
         if world.users[user].device != device {
             world.stop_device(device);
         }
@@ -94,7 +104,6 @@ fn start_after_store_loss(world: &mut World, user: UserId, device: DeviceId, fau
     world.users[user].device = device;
     world.users[user].has_lost_store = true;
     world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_store = true);
-    world.history.intents.retain(|&(each, _), _| each != user);
     world.history.observations.retain(|&(each, _), _| each != device);
     if world.rng.random_bool(0.4) {
         disconnect_temporarily(world, device);

@@ -51,11 +51,23 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     }
 }
 
+/// Returns whether a member can show the others that `group` is dissolved, and what its log holds.
+pub fn has_closing_member(world: &World, group: GroupIndex) -> bool {
+    let has_whole_log = |status: &Status| status.phase == Phase::Dissolved && status.missing_entry_count == 0;
+    list_statuses(world, group).iter().any(|(_, status)| !status.is_customer && has_whole_log(status))
+}
+
 /// Describes the first device that has not converged.
 pub fn find_divergence(world: &World) -> Option<String> {
-    (0..world.groups.len()).filter(|&group| get_group_state(world, group) == GroupState::Running).find_map(|group| {
-        list_statuses(world, group).into_iter().find_map(|(device, status)| {
-            let problem = find_problem(world, group, &status)?;
+    (0..world.groups.len()).find_map(|group| {
+        let (state, statuses) = (get_group_state(world, group), list_statuses(world, group));
+        let is_served = state == GroupState::Dissolved && has_closing_member(world, group);
+        statuses.into_iter().find_map(|(device, status)| {
+            let problem = match state {
+                GroupState::Running => find_problem(world, group, &status),
+                _ => (is_served && status.pending_count > 0 && status.phase != Phase::Halted)
+                    .then_some("has pending submissions after the dissolution"),
+            }?;
             let (device_name, group_name) = (world.format_device(device), world.format_group(group));
             Some(format!("{device_name} in {group_name} {problem}: {}", describe_status(world, &status)))
         })

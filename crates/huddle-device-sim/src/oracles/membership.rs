@@ -1,14 +1,21 @@
-//! A join or leave that a device has acknowledged takes effect, unless a fault takes its store.
+//! A join or leave that a device has acknowledged takes effect, unless a fault takes its store, or a restored store
+//! says that it has withdrawn the request.
 
 use huddle_engine::{EntryKind, EntryResult};
+use huddle_node::Group;
 
 use super::convergence::{GroupState, get_group_state};
 use crate::history::Intent;
 use crate::world::World;
 
 pub fn check_intents(world: &mut World) {
-    for ((user, group), intent) in world.history.intents.clone() {
+    for ((user, group), (intent, _)) in world.history.intents.clone() {
         if get_group_state(world, group) != GroupState::Running {
+            continue;
+        }
+        let status = world.query_group(world.users[user].device, group, Group::get_status);
+        if status.is_some_and(|status| status.withdrawn_request.is_some()) {
+            world.count("checked.intent.withdrawn");
             continue;
         }
         let key = Some(world.users[user].key);
