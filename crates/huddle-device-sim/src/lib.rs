@@ -29,8 +29,10 @@ use world::World;
 
 type Rng = rand::rngs::Xoshiro256PlusPlus;
 
-/// A relative weight, and an action or a fault. The function returns `None` if it cannot complete in the present state.
-type Step = (u32, fn(&mut World) -> Option<()>);
+/// An action or a fault. It returns `None` if it cannot complete in the present state, and then no time passes.
+type Step = fn(&mut World) -> Option<()>;
+/// A relative weight, and a step.
+type WeightedStep = (u32, Step);
 
 /// Simulates the run of `seed` on the calling thread.
 pub fn run_seed(seed: u64) -> Report {
@@ -54,8 +56,11 @@ fn take_random_steps(world: &mut World) {
     steps.extend(actions::ACTIONS.iter().filter(|_| world.rng.random_bool(0.75)));
     steps.extend(faults::FAULTS.iter().filter(|_| world.rng.random_bool(0.55)));
     for _ in 0..world.rng.random_range(20..80) {
-        let (_, take_step) =
-            steps.choose_weighted(&mut world.rng, |(weight, _)| *weight).expect("a weight is positive");
+        let planned_step = world.planned_steps.pop_front();
+        world.is_focus_fixed = planned_step.is_some();
+        let choose_step =
+            || steps.choose_weighted(&mut world.rng, |(weight, _)| *weight).expect("a weight is positive").1;
+        let take_step = planned_step.unwrap_or_else(choose_step);
         if take_step(world).is_some() {
             let range_ms = match world.rng.random_range(0..100) {
                 0..25 => 0..1,

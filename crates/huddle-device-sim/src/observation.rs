@@ -31,6 +31,8 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             stall_code: None,
             invite: None,
             member_devices: Default::default(),
+            intact_members: Default::default(),
+            roster: (status.epoch, status.voters.clone()),
             members: world.users.iter().position(|user| user.key == status.key).into_iter().collect(),
         });
         world.groups.len() - 1
@@ -39,8 +41,13 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
 
 fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     let group = register_group(world, status);
+    let (known_group, user) = (&mut world.groups[group], world.devices[device].owner);
     if status.is_current && !status.is_customer {
-        world.groups[group].member_devices.insert(device);
+        known_group.member_devices.insert(device);
+        known_group.intact_members.extend((world.users[user].device == device).then_some(user));
+    }
+    if status.epoch > known_group.roster.0 {
+        known_group.roster = (status.epoch, status.voters.clone());
     }
     let text = describe_status(world, status);
     let observation = world.history.observations.entry((device, group)).or_default();

@@ -32,7 +32,7 @@ pub fn create_world(seed: u64) -> World {
     let observed_scheduler = scheduler.clone();
     huddle_store::set_sync_observer(Some(Box::new(move || observed_scheduler.handle_crash_point())));
     let (vendors, users, devices, groups) = Default::default();
-    let (focused_user, repairs, history, report) = Default::default();
+    let (focused_user, planned_steps, is_focus_fixed, repairs, history, report) = Default::default();
     let mut world = World {
         issuer: SecretKey::from_seed(rng.random()),
         rng,
@@ -43,6 +43,8 @@ pub fn create_world(seed: u64) -> World {
         devices,
         groups,
         focused_user,
+        planned_steps,
+        is_focus_fixed,
         repairs,
         history,
         report,
@@ -95,6 +97,9 @@ fn add_vendor(world: &mut World) {
     let staff = Vec::from_iter((0..staff_count).map(|_| add_user(world, Some(vendor))));
     let group = stalls::open_stall_as(world, staff[0]).expect("cannot open the first stall");
     add_members(world, group, &staff[1..]);
+    if world.rng.random_bool(0.4) {
+        stalls::reopen_stall(world);
+    }
 }
 
 fn add_members(world: &mut World, group: GroupIndex, users: &[UserId]) {

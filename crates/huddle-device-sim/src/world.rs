@@ -1,6 +1,6 @@
 //! The users, devices and groups of one run, and the only way to call a device.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -19,7 +19,7 @@ use crate::history::History;
 use crate::report::Report;
 pub use crate::scheduler::DeviceId;
 use crate::scheduler::{Process, Scheduler};
-use crate::{Rng, disk};
+use crate::{Rng, Step, disk};
 
 pub type UserId = usize;
 pub type VendorId = usize;
@@ -62,6 +62,10 @@ pub struct KnownGroup {
     pub members: BTreeSet<UserId>,
     /// The devices that have shown it as current to a member.
     pub member_devices: BTreeSet<DeviceId>,
+    /// The members whose store has been current since their last store loss.
+    pub intact_members: BTreeSet<UserId>,
+    /// The latest roster that a device has shown, with its epoch.
+    pub roster: (u64, Vec<PublicKey>),
 }
 
 type Repair = Box<dyn FnOnce(&mut World)>;
@@ -77,6 +81,9 @@ pub struct World {
     pub groups: Vec<KnownGroup>,
     /// The user of the last step, who is likely to be that of the next: most bugs need several steps on one key.
     pub focused_user: UserId,
+    /// The next steps of that user, and whether the present step is one.
+    pub planned_steps: VecDeque<Step>,
+    pub is_focus_fixed: bool,
     /// The ends of the running faults, by time and sequence number.
     pub repairs: BTreeMap<(Instant, u64), Repair>,
     pub history: History,
@@ -121,11 +128,19 @@ impl World {
         Duration::from_millis(self.rng.random_range(range_ms))
     }
 
+    /// Makes one of `plans` the next steps of `user`.
+    pub fn choose_plan(&mut self, user: UserId, plans: &[&[Step]]) {
+        self.focused_user = user;
+        self.planned_steps = self.choose(plans).into_iter().flat_map(|plan| plan.iter().copied()).collect();
+    }
+
     /// Chooses and focuses a user that satisfies `is_eligible` and whose device is responsive. Also returns that device.
     pub fn choose_user(&mut self, is_eligible: impl Fn(&Self, UserId) -> bool) -> Option<(UserId, DeviceId)> {
         let is_candidate = |&user: &UserId| self.is_responsive(self.users[user].device) && is_eligible(self, user);
         let candidates = Vec::from_iter((0..self.users.len()).filter(is_candidate));
-        if !(candidates.contains(&self.focused_user) && self.rng.random_bool(0.6)) {
+        if self.is_focus_fixed {
+            candidates.contains(&self.focused_user).then_some(())?;
+        } else if !(candidates.contains(&self.focused_user) && self.rng.random_bool(0.6)) {
             self.focused_user = self.choose(candidates)?;
         }
         Some((self.focused_user, self.users[self.focused_user].device))

@@ -5,14 +5,14 @@ mod payments;
 pub mod stalls;
 pub mod tickets;
 
-use crate::Step;
+use crate::{Step, WeightedStep};
 
 /// The actions of every run.
-pub const COMMON_ACTIONS: &[Step] =
+pub const COMMON_ACTIONS: &[WeightedStep] =
     &[(22, payments::buy), (14, payments::pay), (18, payments::repeat_submission), (5, crate::faults::save_backup)];
 
 /// The actions that a run may leave out.
-pub const ACTIONS: &[Step] = &[
+pub const ACTIONS: &[WeightedStep] = &[
     (6, payments::refund),
     (2, tickets::add_ticket),
     (8, membership::join_group),
@@ -21,5 +21,29 @@ pub const ACTIONS: &[Step] = &[
     (1, membership::dissolve_group),
     (3, stalls::open_stall),
     (2, stalls::reopen_stall),
-    (2, stalls::save_statement),
+    (4, stalls::save_statement),
+];
+
+/// What a user does next after it has lost a store. Random steps would seldom reach these sequences.
+pub const PLANS_AFTER_STORE_LOSS: &[&[Step]] = &[
+    &[],
+    &[],
+    &[payments::repeat_submission, payments::repeat_submission],
+    &[payments::buy, payments::repeat_submission],
+    &[membership::join_group, payments::repeat_submission],
+    &[membership::join_group, membership::leave_group],
+    &[membership::join_group, membership::leave_group, membership::delete_group],
+    &[stalls::open_stall],
+];
+
+/// The calls that write several files, so that a crash can separate their writes.
+pub const PLANS_BEFORE_CRASH: &[&[Step]] = &[
+    &[],
+    &[payments::buy, payments::repeat_submission],
+    &[payments::pay, payments::repeat_submission],
+    &[tickets::add_ticket],
+    &[tickets::add_ticket, payments::buy],
+    &[membership::join_group],
+    &[membership::delete_group],
+    &[stalls::reopen_stall],
 ];

@@ -64,7 +64,7 @@ pub fn repeat_submission(world: &mut World) -> Option<()> {
         if matches!(request, Request::Purchase { .. }) {
             tickets::ensure_ticket(world, user);
             // A new device cannot know what its key has paid at other stalls (bug 271).
-            if !has_lost_device && world.rng.random_bool(0.3) {
+            if !has_lost_device && world.rng.random_bool(0.4) {
                 group = stalls::choose_stall(world, world.groups[group].vendor?)?;
             } else if has_lost_device && answers.len() > 1 {
                 continue;

@@ -48,7 +48,7 @@ pub fn choose_stall(world: &mut World, vendor: VendorId) -> Option<GroupIndex> {
     let has_code =
         |&group: &GroupIndex| world.groups[group].vendor == Some(vendor) && world.groups[group].stall_code.is_some();
     let stalls = Vec::from_iter((0..world.groups.len()).filter(has_code));
-    if world.rng.random_bool(0.7) { stalls.last().copied() } else { world.choose(stalls) }
+    if world.rng.random_bool(0.55) { stalls.last().copied() } else { world.choose(stalls) }
 }
 
 pub fn export_statement(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<String> {

@@ -11,10 +11,10 @@ use rand::RngExt;
 
 pub use self::process::stop_crashed_devices;
 pub use self::storage::save_backup;
-use crate::Step;
+use crate::WeightedStep;
 use crate::world::World;
 
-pub const FAULTS: &[Step] = &[
+pub const FAULTS: &[WeightedStep] = &[
     (3, process::kill_device),
     (7, process::arm_crash),
     (2, process::suspend_device),

@@ -5,6 +5,7 @@ use huddle_node::Node;
 use rand::RngExt;
 
 use super::choose_fault_duration;
+use crate::actions::PLANS_BEFORE_CRASH;
 use crate::scheduler::Process;
 use crate::world::{DeviceId, World};
 
@@ -17,7 +18,8 @@ pub fn kill_device(world: &mut World) -> Option<()> {
 
 /// Makes a device crash at one of its next syncs, which is likely to be within its user's next action.
 pub fn arm_crash(world: &mut World) -> Option<()> {
-    let (_, device) = world.choose_user(|_, _| true)?;
+    let (user, device) = world.choose_user(|_, _| true)?;
+    world.choose_plan(user, PLANS_BEFORE_CRASH);
     let countdown = choose_crash_countdown(world);
     world.scheduler.update_process(device, |process, _| process.crash_countdown = Some(countdown));
     // No time may pass before that action.

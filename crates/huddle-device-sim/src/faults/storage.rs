@@ -6,6 +6,7 @@ use rand::RngExt;
 use super::choose_fault_duration;
 use super::network::disconnect_temporarily;
 use super::process::restart_device;
+use crate::actions::PLANS_AFTER_STORE_LOSS;
 use crate::disk;
 use crate::world::{DeviceId, UserId, World};
 
@@ -103,11 +104,13 @@ fn start_after_store_loss(world: &mut World, user: UserId, device: DeviceId, fau
     world.trace(format_args!("{} FAULT {fault_name}", world.format_device(device)));
     world.users[user].device = device;
     world.users[user].has_lost_store = true;
+    world.groups.iter_mut().for_each(|group| _ = group.intact_members.remove(&user));
     world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_store = true);
     world.history.observations.retain(|&(each, _), _| each != device);
     if world.rng.random_bool(0.4) {
         disconnect_temporarily(world, device);
     }
     restart_device(world, device);
+    world.choose_plan(user, PLANS_AFTER_STORE_LOSS);
     Some(())
 }

@@ -2,15 +2,16 @@
 
 use huddle_engine::{EntryKind, Phase, Status};
 use huddle_node::Group;
+use huddle_types::get_quorum;
 
 use crate::observation::describe_status;
-use crate::world::{DeviceId, GroupIndex, World};
+use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupState {
     Running,
     Dissolved,
-    /// Faults have taken too many voters' stores, and a device says so.
+    /// Faults have taken too many voters' stores, or a device says that no recovery is safe.
     Stopped,
     /// No device but a customer's holds its ledger, or every member has left.
     Abandoned,
@@ -23,6 +24,15 @@ fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
 
 fn has_store_loss(world: &World, group: GroupIndex) -> bool {
     world.groups[group].members.iter().any(|&user| world.users[user].has_lost_store)
+}
+
+/// Returns whether more voters lack an intact store than a quorum or a renewal replaces (`docs/protocol/recovery.md`).
+fn exceeds_loss_limit(world: &World, group: GroupIndex) -> bool {
+    let KnownGroup { roster: (_, voters), intact_members, .. } = &world.groups[group];
+    let lost_count =
+        voters.iter().filter(|&&key| intact_members.iter().all(|&user| world.users[user].key != key)).count();
+    let quorum = get_quorum(voters.len());
+    lost_count > voters.len().saturating_sub(quorum).max((2 * quorum).saturating_sub(voters.len() + 1))
 }
 
 pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
@@ -40,11 +50,13 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
             && !status.is_customer
             && !matches!(status.phase, Phase::Joining | Phase::Left | Phase::JoinWithdrawn | Phase::Halted)
     };
+    // A founder may delete a group whose log is empty.
+    let may_lose_ledger = has_store_loss(world, group) || world.history.iter_entries(group).next().is_none();
     if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved) {
         GroupState::Dissolved
-    } else if has_store_loss(world, group) && statuses.iter().any(is_stopped) {
+    } else if has_store_loss(world, group) && (statuses.iter().any(is_stopped) || exceeds_loss_limit(world, group)) {
         GroupState::Stopped
-    } else if has_store_loss(world, group) && !statuses.iter().any(holds_ledger) {
+    } else if may_lose_ledger && !statuses.iter().any(holds_ledger) {
         GroupState::Abandoned
     } else {
         GroupState::Running
