@@ -26,7 +26,8 @@
 - **Option not built.** The ledger could hold a purchase until a quorum's later events are ordered, and judge it by their time. An outage
   can interrupt the ordering of those events just as well, so the same interval of one ordering remains. It would cost a block per
   purchase and new ledger state.
+- **Second fix.** Staff devices show such a sale as late, and its seller refunds it: see [late-sales.md](../late-sales.md).
 - **Tests.** In `huddle-engine/tests/engine/purchases/deadlines.rs`: `purchase_that_no_quorum_saw_before_its_deadline_lapses`,
   `own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses` and
   `purchase_that_arrives_after_the_loss_of_the_quorum_applies_only_if_that_returns_in_time`.
-  `purchase_whose_ordering_an_outage_interrupts_is_final_by_its_deadline_or_lapses` is expected to fail.
+  `purchase_whose_ordering_an_outage_interrupts_is_late_wherever_it_was_not_shown_in_time` tests the second fix.

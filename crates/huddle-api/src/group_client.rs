@@ -1,8 +1,8 @@
 //! Requests that concern one group.
 
 use huddle_engine::{
-    AccountList, Balance, EntryPage, Error as EngineError, EventView, ForkProofView, LogHead, MemberView, Metrics,
-    PendingJoin, Phase, Request, Status, SubmissionId, SubmissionView,
+    AccountList, Balance, EntryPage, EntryView, Error as EngineError, EventView, ForkProofView, LogHead, MemberView,
+    Metrics, PendingJoin, Phase, Request, Status, SubmissionId, SubmissionView,
 };
 use huddle_types::GroupId;
 use reqwest::{Method, RequestBuilder};
@@ -54,6 +54,21 @@ impl GroupClient {
             };
             return Err(ErrorDetail { code: code.into(), message, retryable: false }.into());
         }
+    }
+
+    /// Returns the newest late sales that are neither accepted nor refunded.
+    pub async fn list_late_sales(&self) -> Result<Vec<EntryView>> {
+        fetch_json(self.build_request(Method::GET, "/late-sales")).await
+    }
+
+    /// Reports that staff can see the warning about the late sale at `position`, which starts its refund's delay.
+    pub async fn record_late_sale_display(&self, position: u64) -> Result<EntryView> {
+        fetch_json(self.build_request(Method::POST, &format!("/late-sales/{position}/display"))).await
+    }
+
+    /// Accepts the late sale at `position`, which cancels its automatic refund.
+    pub async fn accept_late_sale(&self, position: u64) -> Result<EntryView> {
+        fetch_json(self.build_request(Method::POST, &format!("/late-sales/{position}/accept"))).await
     }
 
     /// Deletes the files of a group that the node is no longer in.

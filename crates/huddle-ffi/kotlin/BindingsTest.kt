@@ -164,6 +164,28 @@ private suspend fun testVendor(network: Network, program: String) {
     staffNode.deleteGroup(staff.getId(), shouldDiscardLastCopy = true)
 }
 
+private suspend fun testLateSale(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    runProgram(program, "issuer", "create-key", keyFile)
+    val (tillNode, sellerNode, customer) = listOf(0uL, 1uL, 2uL).map(network::openHostedNode)
+    val stall = tillNode.openStall(runProgram(program, "issuer", "vendor", "Tacos", "--key", keyFile))
+    val seller = sellerNode.joinGroup(stall.createInvite(), "Tia")
+    seller.waitForPhase(listOf(Phase.FOLLOWING))
+    val price = seller.createPriceCode(450u)
+    customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
+
+    // The seller receives nothing until the deadline has passed.
+    val transport = network.transports.remove(1uL)!!
+    val position = customer.payStall(price.code, "", "order", 450u, "", timeoutS = 5u).waitUntilApplied("order")
+    delay(8000)
+    network.transports[1uL] = transport
+    assertEquals(position, pollValue { seller.listLateSales().singleOrNull() }.position)
+    assertEquals(true, seller.recordLateSaleDisplay(position).lateSale?.refundAtMs != null)
+    assertEquals(true, seller.acceptLateSale(position).lateSale?.isAccepted)
+    assertEquals(emptyList(), seller.listLateSales() + stall.listLateSales())
+    assertFails("invalid_argument") { stall.acceptLateSale(position) }
+}
+
 private suspend fun testTicketChoiceAndBlocking(network: Network, program: String) {
     val keyFile = "${network.directory}/issuer.key"
     val issuer = runProgram(program, "issuer", "create-key", keyFile)
@@ -285,6 +307,7 @@ fun main(arguments: Array<String>): Unit = runBlocking {
         "kitty" to { testKitty(it) },
         "stall" to { testStall(it, program) },
         "vendor" to { testVendor(it, program) },
+        "late_sale" to { testLateSale(it, program) },
         "ticket_choice_and_blocking" to { testTicketChoiceAndBlocking(it, program) },
         "timeouts_and_deletion" to { testTimeoutsAndDeletion(it) },
         "background_and_restart" to { testBackgroundAndRestart(it) },

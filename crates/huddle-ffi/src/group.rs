@@ -148,6 +148,22 @@ impl HuddleGroup {
         self.read_engine(|engine| engine.read_sales(PageQuery { cursor, limit: limit.into(), is_descending }))
     }
 
+    /// Returns the newest 100 sales that reached this device after their deadline, and are neither accepted nor refunded.
+    pub fn list_late_sales(&self) -> Result<Vec<EntryView>> {
+        self.read_engine(Engine::list_late_sales)
+    }
+
+    /// Call it once staff can see "late, do not serve" for the sale at `position`. If `lateSale.isRefundAutomatic` is true,
+    /// the device refunds the sale five minutes after the first call.
+    pub fn record_late_sale_display(&self, position: u64) -> Result<EntryView> {
+        self.update_engine(|engine, now| engine.record_late_sale_display(now, position))
+    }
+
+    /// Accepts the late sale at `position`, which cancels its automatic refund. Serve it only once this has succeeded.
+    pub fn accept_late_sale(&self, position: u64) -> Result<EntryView> {
+        self.update_engine(|engine, now| engine.accept_late_sale(now, position))
+    }
+
     /// Subscribes to the final entries that involve this account, from the position `cursor` on.
     pub fn subscribe_to_history(&self, cursor: u64) -> EntrySubscription {
         EntrySubscription(self.0.subscribe(Feed::History, cursor).into())

@@ -241,7 +241,10 @@ pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
         _ => format!("Left \"{name}\"."),
     };
     let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved);
-    wait.report_status(&group, has_ended, &text).await
+    match wait.run_with_timeout(group.client.wait_for_status(has_ended)).await? {
+        Some(status) => group.output.print_value(&status, append_copy_notice(&text, &status)),
+        None => wait.report_pending_status(&group).await,
+    }
 }
 
 /// Delete this device's files of a group that it has left or is leaving, or that is an archive, or has ended, halted or failed to open

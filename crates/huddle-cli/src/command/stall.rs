@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use huddle_api::{NewPrice, NewStall, Order, SalesQuery};
-use huddle_engine::{EntryPage, EntryResult, EntryView, PageQuery, Status};
+use huddle_engine::{EntryPage, EntryResult, EntryView, LateSaleView, PageQuery, Status};
 
 use super::context::Context;
 use super::files::read_secret_argument;
@@ -44,6 +44,15 @@ pub enum StallCommand {
         #[arg(long, value_name = "POSITION")]
         before: Option<u64>,
     },
+    /// Show the sales that arrived after their deadline; their seller refunds them five minutes later unless they are accepted
+    #[command(after_help = "Example:\n  huddle stall late")]
+    Late,
+    /// Accept a late sale before serving it, so that it is not refunded
+    #[command(after_help = "Example:\n  huddle stall accept 512")]
+    Accept {
+        /// The sale's position, as `huddle stall late` lists it
+        position: u64,
+    },
 }
 
 impl StallCommand {
@@ -61,6 +70,12 @@ impl StallCommand {
                 context.output.print_value(&view, image + &view.code)
             }
             Self::Sales { limit, before } => list_sales(context, limit.into(), before).await,
+            Self::Late => show_late_sales(context).await,
+            Self::Accept { position } => {
+                let sale = context.connect_group().await?.client.accept_late_sale(position).await?;
+                let text = format!("Accepted order {}. Serve it.", sale.order_number.as_deref().unwrap_or_default());
+                context.output.print_value(&sale, text)
+            }
         }
     }
 }
@@ -69,6 +84,42 @@ fn report_opening(context: &Context, status: &Status) -> Result<()> {
     let (name, id) = (&status.settings.name, status.group_id);
     let text = format!("\"{name}\" is open with id {id}. Show its code with `huddle invite --stall --qr`.");
     context.output.print_value(status, text)
+}
+
+fn is_unaccepted_late_sale(entry: &EntryView) -> bool {
+    entry.late_sale.is_some_and(|late| !late.is_accepted)
+}
+
+async fn show_late_sales(context: &Context) -> Result<()> {
+    let group = context.connect_group().await?;
+    let sales = group.client.list_late_sales().await?;
+    let build_row = |sale: &EntryView| {
+        let action = match sale.late_sale {
+            Some(late) if late.is_refund_submitted => "refund pending".to_owned(),
+            Some(LateSaleView { refund_at_ms: Some(time_ms), .. }) => format!("refund at {}", format_time(time_ms)),
+            Some(late) if late.is_refund_automatic => "refund in 5 minutes".to_owned(),
+            _ => "ask the other staff, then accept or refund it".to_owned(),
+        };
+        [
+            sale.position.to_string(),
+            sale.order_number.clone().unwrap_or_default(),
+            sale.account.as_ref().map(format_label).unwrap_or_default(),
+            group.currency.format_money(sale.amount.unwrap_or_default()),
+            action,
+        ]
+    };
+    let text = match sales.is_empty() {
+        true => "No late sales.".to_owned(),
+        false => format!(
+            "LATE, do not serve. To serve one, first run `huddle stall accept POSITION`.\n{}",
+            format_table(&["POSITION", "ORDER", "CUSTOMER", "AMOUNT", "NEXT"], sales.iter().map(build_row))
+        ),
+    };
+    context.output.print_value(&sales, text)?;
+    for sale in sales.iter().filter(|sale| sale.late_sale.is_some_and(|late| late.is_refund_automatic)) {
+        group.client.record_late_sale_display(sale.position).await?;
+    }
+    Ok(())
 }
 
 async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
@@ -86,6 +137,7 @@ async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Res
     let build_row = |entry: &EntryView| {
         let amount = i128::from(entry.amount.unwrap_or_default());
         let (kind, customer, amount) = match (entry.refunded_position, entry.result) {
+            (None, _) if is_unaccepted_late_sale(entry) => ("LATE sale", &entry.account, amount),
             (None, _) => ("sale", &entry.account, amount),
             (Some(_), EntryResult::Applied) => ("refund", &entry.counterparty, -amount),
             (Some(_), EntryResult::Rejected) => ("rejected refund", &entry.counterparty, 0),
@@ -102,6 +154,9 @@ async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Res
     };
     let header = ["POSITION", "ORDER", "TIME", "KIND", "CUSTOMER", "AMOUNT", "MEMO"];
     let mut text = format_table(&header, page.entries.iter().map(build_row));
+    if page.entries.iter().any(|entry| is_unaccepted_late_sale(entry) && entry.refunded_amount == Some(0)) {
+        text += "\nDo not serve a LATE sale; see `huddle stall late`.";
+    }
     if page.entries.len() == limit {
         text += &format!("\nFor older entries, pass --before {}.", page.next_cursor);
     }

@@ -59,19 +59,6 @@ impl WaitOptions {
         if self.no_wait { Ok(()) } else { Err(Unsuccessful::Pending.into()) }
     }
 
-    /// Waits for a status that satisfies `is_complete`, and prints it or `success_text`.
-    pub async fn report_status(
-        self,
-        group: &GroupContext,
-        is_complete: fn(&Status) -> bool,
-        success_text: &str,
-    ) -> Result<()> {
-        if let Some(status) = self.run_with_timeout(group.client.wait_for_status(is_complete)).await? {
-            return group.output.print_value(&status, success_text);
-        }
-        self.report_pending_status(group).await
-    }
-
     /// Reports that a change of phase is not complete.
     pub async fn report_pending_status(self, group: &GroupContext) -> Result<()> {
         let status = read_latest_status(group).await;

@@ -33,6 +33,13 @@ pub struct Path<T>(pub T);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
+pub struct PositionPath {
+    /// The entry's position in the log.
+    pub position: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
 pub struct GroupPath {
     /// The group's id, in hexadecimal.
     #[param(value_type = String)]

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use huddle_api::{NewPrice, NewStall, SalesQuery, ScannedCode};
-use huddle_engine::{CodePreview, EntryPage, PriceCodeView, Status};
+use huddle_engine::{CodePreview, EntryPage, EntryView, PriceCodeView, Status};
 use huddle_node::{Group, Node};
 use huddle_types::GroupId;
 use utoipa_axum::router::OpenApiRouter;
@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 
 use super::entries::build_page_query;
 use super::error::{ApiError, ApiResult};
-use super::extract::{GroupPath, Json, Query, SelectedGroup};
+use super::extract::{GroupPath, Json, Path, PositionPath, Query, SelectedGroup};
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
@@ -20,6 +20,9 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(list_known_stalls))
         .routes(routes!(create_price_code))
         .routes(routes!(read_sales))
+        .routes(routes!(list_late_sales))
+        .routes(routes!(record_late_sale_display))
+        .routes(routes!(accept_late_sale))
         .routes(routes!(preview_code))
 }
 
@@ -96,6 +99,37 @@ async fn read_sales(
     Query(query): Query<SalesQuery>,
 ) -> ApiResult<Json<EntryPage>> {
     Ok(Json(group.read(|engine, _| engine.read_sales(build_page_query(query.order, query.cursor, query.limit)))?))
+}
+
+/// List the newest 100 sales that reached this device after their deadline, and are neither accepted nor refunded
+#[utoipa::path(get, path = "/v1/groups/{group_id}/late-sales", tag = "stalls", params(GroupPath),
+    responses((status = OK, body = Vec<EntryView>)))]
+async fn list_late_sales(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<EntryView>>> {
+    Ok(Json(group.read(|engine, _| engine.list_late_sales())?))
+}
+
+/// Report that staff can see the warning about a late sale
+///
+/// If `late_sale.is_refund_automatic` is true, the node refunds the sale five minutes after the first such request.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/late-sales/{position}/display", tag = "stalls",
+    params(GroupPath, PositionPath), responses((status = OK, body = EntryView)))]
+async fn record_late_sale_display(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<PositionPath>,
+) -> ApiResult<Json<EntryView>> {
+    Ok(Json(group.update(|engine, now| engine.record_late_sale_display(now, path.position))?))
+}
+
+/// Accept a late sale, which cancels its automatic refund
+///
+/// Serve the order only once this has succeeded. It fails with `sale_refunded` once the refund is submitted.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/late-sales/{position}/accept", tag = "stalls",
+    params(GroupPath, PositionPath), responses((status = OK, body = EntryView)))]
+async fn accept_late_sale(
+    SelectedGroup(group): SelectedGroup,
+    Path(path): Path<PositionPath>,
+) -> ApiResult<Json<EntryView>> {
+    Ok(Json(group.update(|engine, now| engine.accept_late_sale(now, path.position))?))
 }
 
 /// Describe an invite, a stall's code or a price code, without joining

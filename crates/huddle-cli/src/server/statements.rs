@@ -4,20 +4,11 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use huddle_engine::{Engine, PaymentRequestView, StatementView};
 use huddle_node::Node;
-use serde::Deserialize;
-use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiResult;
-use super::extract::{GroupPath, Json, Path, SelectedGroup};
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Path)]
-struct PositionPath {
-    /// The entry's position in the log.
-    position: u64,
-}
+use super::extract::{GroupPath, Json, Path, PositionPath, SelectedGroup};
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
