@@ -63,6 +63,7 @@ fn run_seeds(first_seed: u64, seed_count: u32, thread_count: Option<usize>) -> R
 
 fn replay_seed(seed: u64) -> bool {
     if let Ok(filter) = EnvFilter::try_from_default_env() {
+        let filter = filter.add_directive("huddle_device_sim=error".parse().expect("the directive is valid"));
         tracing_subscriber::fmt()
             .with_env_filter(filter)
             .without_time()

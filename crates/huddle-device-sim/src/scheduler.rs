@@ -115,7 +115,7 @@ impl Scheduler {
     /// Runs `call`, and attributes its syncs to the device `id`.
     pub fn run_on_device<T>(&self, id: DeviceId, call: impl FnOnce() -> T) -> T {
         let previous_id = self.lock_state().active_device.replace(id);
-        let result = call();
+        let result = tracing::error_span!("device", id, time_ms = self.get_time().0 / 1000).in_scope(call);
         self.lock_state().active_device = previous_id;
         result
     }
