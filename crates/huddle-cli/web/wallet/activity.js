@@ -8,6 +8,7 @@ import { getAnsweredPosition, isOriginalPayment } from "./group.js";
 import { describeCondition } from "./notices.js";
 import { getPayment } from "./payments.js";
 import { openRefundForm, openRequestDialog } from "./requests.js";
+import { isOpenLateSale } from "./stall.js";
 import { openReceiptForm } from "./statement.js";
 import { createStateBadge, describeReason } from "./states.js";
 
@@ -160,7 +161,9 @@ function describeRefunds(group, { refunded_amount: amount }) {
  * @param {Schemas["EntryView"]} entry
  * @returns {Element}
  */
-function createEntryBadge({ kind, result }) {
+function createEntryBadge(entry) {
+  const { kind, result } = entry;
+  if (isOpenLateSale(entry)) return createBadge({ text: "Late", tone: "rejected", icon: "warning" });
   // A request shown as "Final" would read as paid.
   if (result === "applied" && !["transfer", "deposit", "funded"].includes(kind))
     return createBadge({ text: "Recorded", tone: "neutral" });

@@ -84,6 +84,8 @@ export class Group extends EventTarget {
   submissions = new Map();
   /** @type {Set<string>} The submissions that this screen has sent or listed as pending, and not yet listed as final. */
   unconfirmedIds = new Set();
+  /** @type {Schemas["EntryView"][]} The sales that arrived after their deadline, and are neither accepted nor refunded. */
+  lateSales = [];
   /** @type {Schemas["ForkProofView"][]} */
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
@@ -233,6 +235,7 @@ export class Group extends EventTarget {
   /** @returns {Promise<void>} */
   async #loadStall() {
     await this.sales.loadEntries();
+    this.lateSales = await fetchJson("GET", `${this.path}/late-sales`);
     /** @type {Schemas["GroupList"]} */
     const { groups } = await fetchJson("GET", "/v1/groups");
     this.replacement = findReplacement(groups, this.status.group_id);
@@ -301,7 +304,7 @@ export class Group extends EventTarget {
   }
 
   /**
-   * @param {"sleep" | "wake" | "leave"} command
+   * @param {"sleep" | "wake" | "leave" | `late-sales/${number}/accept`} command
    * @returns {Promise<void>}
    */
   async sendCommand(command) {

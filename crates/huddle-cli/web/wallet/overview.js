@@ -12,7 +12,13 @@ import { createNotices } from "./notices.js";
 import { openDepositForm, openPayForm } from "./payments.js";
 import { createPurchaseCard, createVerificationBadge } from "./purchase.js";
 import { createRequestRow, openRequestForm, openSplitForm } from "./requests.js";
-import { createStallCode, openChargeForm, openReopenForm, openStallCodeDialog } from "./stall.js";
+import {
+  createLateSaleNotices,
+  createStallCode,
+  openChargeForm,
+  openReopenForm,
+  openStallCodeDialog,
+} from "./stall.js";
 import { openDissolveForm, openStatementDialog } from "./statement.js";
 import { openTopUpDialog } from "./top-up.js";
 
@@ -34,7 +40,7 @@ export function renderGroup(group) {
     createElement("h1", {}, settings.name),
     hasBadge ? createVerificationBadge(isVerified) : createElement("small", {}, ownName && `${ownName}’s wallet`),
   ]);
-  updateChildren("notices", createNotices(group));
+  updateChildren("notices", [...createLateSaleNotices(group), ...createNotices(group)]);
   updateChildren("stall-code", createStallCode(group));
   updateChildren("balance", isCustomer ? createRemainder(group) : createBalance(group));
   updateChildren("purchase", [isCustomer && createPurchaseCard(group)]);

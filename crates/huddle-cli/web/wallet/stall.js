@@ -1,14 +1,16 @@
 // What a stall's staff see and do: its code, price codes, and reopening.
 
 import { createButton, createElement } from "../common/dom.js";
+import { formatTime } from "../common/format.js";
 import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { createNotice } from "./components.js";
-import { createAlert, loadDialog, openDialog, openForm, openLiveDialog } from "./dialog.js";
+import { createAlert, loadDialog, openDialog, openForm, openLiveDialog, runAction } from "./dialog.js";
 import { findReplacement, isOpenPhase, isOriginalPayment, MAX_PAGE_SIZE } from "./group.js";
 import { showGroup } from "./navigation.js";
 import { createAmountField } from "./payments.js";
 import { createOrderCard } from "./purchase.js";
 import { createCodeDisplay, createQrImage } from "./qr-code.js";
+import { openRefundForm } from "./requests.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -24,6 +26,59 @@ export function createStallCode(group) {
   if (!group.stallCode) return [];
   const caption = createElement("small", {}, "Customers scan this code and enter the amount.");
   return [createQrImage("Stall code", group.stallCode.imageUrl), caption];
+}
+
+/**
+ * @param {Schemas["EntryView"]} sale
+ * @returns {boolean} Whether `sale` is late, and neither accepted nor refunded.
+ */
+export function isOpenLateSale(sale) {
+  return sale.late_sale?.is_accepted === false && !sale.refunded_amount;
+}
+
+/**
+ * @param {Group} group
+ * @returns {HTMLElement[]}
+ */
+export function createLateSaleNotices(group) {
+  const isCovered = document.querySelector("dialog[open]") !== null;
+  return group.lateSales.map((sale) => createLateSaleNotice(group, sale, isCovered));
+}
+
+/**
+ * Starts the delay of the automatic refund, if staff can see the notice.
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} sale
+ * @param {boolean} isCovered
+ * @returns {HTMLElement}
+ */
+function createLateSaleNotice(group, sale, isCovered = false) {
+  const { late_sale: late, position } = sale;
+  const path = `${group.path}/late-sales/${position}`;
+  // The next refresh repeats a request that fails.
+  if (late?.is_refund_automatic && !late.refund_at_ms && !isCovered && !document.hidden)
+    fetchJson("POST", `${path}/display`).catch(() => {});
+  const refundTime = late?.refund_at_ms ? `at ${formatTime(late.refund_at_ms)}` : "in five minutes";
+  const nextStep = late?.is_refund_submitted
+    ? "Its refund is pending."
+    : late?.is_refund_automatic
+      ? `This device refunds it ${refundTime}, unless you accept it.`
+      : "Ask the other staff whether they have served it.";
+  const order = `Order ${sale.order_number} for ${group.formatMoney(sale.amount ?? 0)}`;
+  const acceptSale = () => runAction("Accept the sale", () => group.sendCommand(`late-sales/${position}/accept`));
+  const buttons = createElement(
+    "div",
+    { class: "stack", "data-key": position },
+    createButton("Accept and serve", acceptSale),
+    group.isOpen() && group.isHost() && createButton("Refund now", () => openRefundForm(group, sale)),
+  );
+  return createNotice({
+    tone: "rejected",
+    icon: "warning",
+    title: "Late, do not serve",
+    text: `${order} arrived after its deadline, so the customer may have left or paid in another way. ${nextStep}`,
+    action: !late?.is_refund_submitted && buttons,
+  });
 }
 
 /**
@@ -103,7 +158,7 @@ async function openPriceDialog(group, amount) {
       (sale) => sale ?? [],
     );
     return [
-      ...sales.map((sale) => createOrderCard(group, sale)),
+      ...sales.map((sale) => (isOpenLateSale(sale) ? createLateSaleNotice : createOrderCard)(group, sale)),
       group.stallCode && createButton("Next customer", () => openChargeForm(group), "primary"),
     ];
   });

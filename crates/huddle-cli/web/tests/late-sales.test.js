@@ -1,0 +1,72 @@
+// Sales that reach the device which showed their price code after their deadline.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { openStall, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
+import { clickButton, readOrder, saveScreenshot, submitForm, waitForItem } from "./harness.js";
+
+/** @import { TestContext } from "node:test" */
+
+const LAPSE_AFTER_S = 5;
+const REFUND_DELAY_MS = 300_000;
+
+/**
+ * A second staff device shows a price code of 9.00, and is out of range from before its payment until after its deadline.
+ * @param {TestContext} context
+ */
+async function createLateSale(context) {
+  const { till, customer, addDevice } = await openStall(context);
+  const seller = await addDevice();
+  await seller.runLine(`join ${await till.runLine("invite")} --name=Sam`);
+  const page = await seller.openWallet();
+  const priceCode = await showPriceCode(page, "9");
+  seller.isIsolated = true;
+  await customer.runLine(`buy ${priceCode} 9 --lapse-after=${LAPSE_AFTER_S}`);
+  await setTimeout((LAPSE_AFTER_S + 3) * 1000);
+  seller.isIsolated = false;
+  await waitForDialogText(page, "Late, do not serve");
+  assert.equal(await page.locator(".order.final").count(), 0);
+  return { till, seller, customer, page };
+}
+
+test("the seller refunds a late sale five minutes after it has displayed the warning", async (context) => {
+  const { till, seller, customer, page } = await createLateSale(context);
+  await waitForDialogText(page, "This device refunds it at");
+  await saveScreenshot(page, "late-sale");
+  assert.match(await seller.runLine("stall late"), /LATE, do not serve.*9\.00 EUR\s+refund at/s);
+  assert.match(await seller.runLine("stall sales"), /LATE sale/);
+  assert.equal(await till.runLine("stall late"), "No late sales.");
+
+  await seller.setClockOffset(REFUND_DELAY_MS + 5000);
+  await waitForDialogText(page, "9.00 EUR refunded");
+  await waitUntil(async () => (await customer.runJson("ticket list"))[0].remaining === 5000);
+  const { entries } = await seller.runJson("stall sales");
+  await assert.rejects(seller.runLine(`stall accept ${entries.at(-1).position}`), /is refunded/);
+});
+
+test("a late sale that staff accept is served and never refunded", async (context) => {
+  const { seller, customer, page } = await createLateSale(context);
+  await clickButton(page.getByRole("dialog"), "Accept and serve");
+  await readOrder(page.getByRole("dialog"), "9.00 EUR");
+
+  await seller.killNode();
+  await seller.startNode();
+  await seller.setClockOffset(2 * REFUND_DELAY_MS);
+  await seller.waitForStatus((status) => status.is_current);
+  await setTimeout(3000);
+  assert.equal((await seller.runJson("status")).pending_count, 0);
+  assert.deepEqual(await seller.runJson("stall late"), []);
+  assert.equal((await customer.runJson("ticket list"))[0].remaining, 4100);
+});
+
+test("the stall's screen shows a late sale until staff refund it", async (context) => {
+  const { customer, page } = await createLateSale(context);
+  await clickButton(page, "Close");
+  await waitForText(page, "Late, do not serve");
+  await waitForItem(page, "Sales", "9.00", "Late");
+  await clickButton(page, "Refund now");
+  await submitForm(page);
+  await page.getByText("Late, do not serve").waitFor({ state: "detached" });
+  await waitUntil(async () => (await customer.runJson("ticket list"))[0].remaining === 5000);
+});
