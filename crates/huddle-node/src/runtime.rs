@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use huddle_types::{DirectVerifier, Instant, TimestampMs, Verifier};
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::clock::{Clock, read_wall_clock};
 use crate::device::{Device, Frame};
@@ -24,6 +25,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
 /// Polling ends at most this long after the last frame.
 const MAX_POLL_TIME: Duration = Duration::from_millis(60);
+/// Each group keeps two files open, and iOS and macOS start a process with a limit of 256. This is their `OPEN_MAX`.
+const MIN_DESCRIPTOR_LIMIT: u64 = 10_240;
+
+/// Raises the process's soft limit on open files to [`MIN_DESCRIPTOR_LIMIT`], as far as the hard limit allows.
+fn raise_descriptor_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let target = maximum.map_or(MIN_DESCRIPTOR_LIMIT, |maximum| maximum.min(MIN_DESCRIPTOR_LIMIT));
+    if current.is_some_and(|current| current < target)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(target), maximum })
+    {
+        tracing::warn!(%error, target, "failed to raise the limit on open files");
+    }
+}
 
 /// The operating system's clocks, randomness and threads.
 pub(crate) struct SystemEnvironment {
@@ -33,6 +47,7 @@ pub(crate) struct SystemEnvironment {
 
 impl SystemEnvironment {
     pub fn new() -> Self {
+        raise_descriptor_limit();
         Self { clock: Clock::new(), timer: Timer::default() }
     }
 }
