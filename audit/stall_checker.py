@@ -16,7 +16,10 @@ def check_second_attempts(model: Model) -> Iterator[str]:
     """A purchase that is still pending after the next was acknowledged is not paid together with that one."""
     intact_ids = {submission.id for submission in model.submissions if not submission.loss_count}
     paid_ids = intact_ids & {entry["reference"] for entry in get_applied_transfers(model)}
+    acknowledged_at = {answer.response["id"]: answer.end for answer in reversed(model.get_answers("submit"))}
     for record in model.get_answers("overlap"):
+        if acknowledged_at.get(record.request["next_id"], record.end) > record.start:
+            continue
         ids = {record.response["id"], record.request["next_id"]}
         if record.response["state"] == "pending" and ids <= paid_ids:
             yield f"{ids} were pending together at {record.end:.2f} s, and both were paid"

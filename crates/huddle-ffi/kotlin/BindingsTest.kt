@@ -206,7 +206,8 @@ private suspend fun testTicketChoiceAndBlocking(network: Network, program: Strin
     latecomer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
     val group = latecomer.payStall(code, "", "order-2", 700u, "", timeoutS = 5u)
     val unsent = group.waitForSubmission("order-2")
-    assertEquals(Triple(SubmissionState.PENDING, true, "lapsed"), Triple(unsent.state, unsent.isWithdrawn, unsent.reason))
+    assertEquals(SubmissionState.PENDING, unsent.state)
+    assertEquals(true to "lapsed", unsent.isWithdrawn to unsent.reason)
     assertEquals(listOf("order-2"), group.listWithdrawnSubmissions().map { it.id })
     assertEquals(emptyList(), group.listPendingSubmissions() + group.listFailedSubmissions())
 }
