@@ -188,3 +188,10 @@ async fn unsigned_purchase_of_an_archive_holds_no_ticket_value() {
     let pending = eli.run_json(&["pending", "--group", &archive_id]).await;
     assert_eq!((&pending[0]["id"], &pending[1]), (&json!("unsigned"), &Value::Null));
 }
+
+/// Bug 910. The archive lacks a purchase of 30.00, which only the state directory records.
+#[tokio::test]
+async fn restored_archive_frees_no_spent_ticket_value() {
+    let fixture = Fixture::unpack(&["v4.1-restored"]).await;
+    assert_eq!(list_remaining_values(&fixture.0.start_phone("Rita").await).await, [1500]);
+}

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Writes the data directories and files of a small festival, for the upgrade test.
 
-Usage: write_fixture.py HUDDLE_BINARY OUTPUT.tar.xz [FIXTURE.tar.xz]
+Usage: write_fixture.py HUDDLE_BINARY OUTPUT.tar.xz [FIXTURE.tar.xz | --restored]
 
 With FIXTURE, it instead writes `golden.json`: the output of each read command on each device of that fixture.
+With --restored, it writes only a customer whose data directory is a backup.
 """
 
 import csv
@@ -22,7 +23,7 @@ from typing import Any
 
 BINARY = os.path.abspath(sys.argv[1])
 OUTPUT_PATH = os.path.abspath(sys.argv[2])
-FIXTURE_PATHS = [os.path.abspath(path) for path in sys.argv[3:]]
+FIXTURE_PATHS = [os.path.abspath(path) for path in sys.argv[3:] if path != "--restored"]
 TIMEOUT_S = 90
 PROCESSES = ExitStack()
 
@@ -290,6 +291,25 @@ def write_fork_proof() -> None:
         node.delete_device()
 
 
+def write_restored_customer() -> None:
+    """Writes a customer that has spent 35.00 of 50.00, and whose data directory precedes the last 30.00."""
+    issuer = run_text("issuer create-key issuer.key")
+    radio_address = start_radio()
+    till, customer = Node("Till", radio_address), Node("Rita", radio_address)
+    till.run_text(f"create Bar --name Till --issuer {issuer}")
+    code = till.run_text("invite --stall")
+    customer.run_text(f"ticket add {run_text('issuer ticket 50 --key issuer.key')}")
+    customer.run_text(f"buy {code} 5")
+    customer.kill_process()
+    shutil.copytree("Rita", "backup")
+    customer = Node("Rita", radio_address)
+    customer.run_text(f"buy {code} 30")
+    customer.kill_process()
+    till.delete_device()
+    shutil.rmtree("Rita")
+    os.rename("backup", "Rita")
+
+
 def write_fixture() -> None:
     os.mkdir("statements")
     os.mkdir("proofs")
@@ -373,6 +393,8 @@ if __name__ == "__main__":
         os.chdir(directory)
         if FIXTURE_PATHS:
             write_golden(FIXTURE_PATHS[0])
+        elif "--restored" in sys.argv:
+            write_restored_customer()
         else:
             write_fixture()
         with tarfile.open(OUTPUT_PATH, "w:xz") as archive:

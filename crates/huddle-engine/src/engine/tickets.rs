@@ -292,10 +292,11 @@ impl Engine {
         Ok(())
     }
 
-    /// Takes back the draws that a crash or a full disk kept out of the store, and so from leaving the device.
+    /// Takes back the draws that a crash or a full disk kept out of the store, and so from leaving the device. An
+    /// archive ignores its rollback counter, so it may be a backup that lacks draws which were sent.
     fn release_unsent_draws(&mut self, ticket_store: &dyn TicketStore) -> Result<()> {
         let sent_ends = self.track_sent_draws();
-        if sent_ends.is_empty() {
+        if sent_ends.is_empty() || self.is_archive() {
             return Ok(());
         }
         ticket_store.update_tickets(&mut |tickets| {
