@@ -1,6 +1,6 @@
 //! What clients sent and saw. The oracles judge a run from this alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
 
@@ -71,6 +71,14 @@ pub struct History {
     pub saved_statements: Vec<String>,
     /// Whether an earlier device of any user has run again, so that nobody may confirm a device.
     pub has_reused_device: bool,
+    /// The sales that each user's devices have shown as timely, or have accepted.
+    pub served_sales: BTreeSet<(UserId, GroupIndex, u64)>,
+    /// Whether any device has displayed a late sale that it refunds automatically.
+    pub has_displayed_late_sale: bool,
+    /// The stores that users have deleted, perhaps with a crash.
+    pub deletions: BTreeSet<(DeviceId, GroupIndex)>,
+    /// The groups of which a user has deleted an unconfirmed copy.
+    pub groups_with_lost_copy: BTreeSet<GroupIndex>,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }
 

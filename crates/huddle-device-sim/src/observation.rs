@@ -95,6 +95,7 @@ fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
     let observation = world.history.observations.entry((device, group)).or_default();
     (observation.log_cursor, observation.history_cursor) = (log_cursor, history_cursor);
     for entry in log_entries.into_iter().chain(own_entries) {
+        oracles::late_sales::record_entry(world, device, group, &entry);
         oracles::finality::record_entry(world, device, group, entry);
     }
 }

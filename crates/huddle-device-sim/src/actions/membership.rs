@@ -7,6 +7,7 @@ use rand::RngExt;
 
 use super::stalls::save_statement_of;
 use crate::history::Intent;
+use crate::oracles::last_copy;
 use crate::world::{DeviceId, GroupIndex, UserId, World};
 
 /// Has any current host of `group` create an invite.
@@ -85,8 +86,18 @@ pub fn delete_group(world: &mut World) -> Option<()> {
         save_statement_of(world, device, group);
     }
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
-    let result = world.call_node(device, "delete", name, |node| node.delete_group(group_id, true));
+    let is_member = world.groups[group].members.contains(&user);
+    let positions = if is_member { last_copy::list_held_positions(world, device, group) } else { Vec::new() };
+    let mut result = world.call_node(device, "delete", &name, |node| node.delete_group(group_id, true));
+    if matches!(result, Some(Ok(()))) && is_member {
+        last_copy::check_deletion(world, group, &positions);
+    }
+    if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy))) && world.rng.random_bool(0.3) {
+        world.history.groups_with_lost_copy.insert(group);
+        result = world.call_node(device, "delete_last_copy", name, |node| node.delete_last_copy(group_id));
+    }
     if !matches!(result, Some(Err(_))) {
+        world.history.deletions.insert((device, group));
         world.history.intents.remove(&(user, group));
         world.history.iter_submissions_mut(user).for_each(|each| each.has_lost_store |= each.group == group);
         world.history.observations.remove(&(device, group));

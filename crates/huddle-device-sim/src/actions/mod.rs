@@ -1,5 +1,6 @@
 //! What honest users do.
 
+pub mod late_sales;
 pub mod membership;
 mod payments;
 pub mod stalls;
@@ -14,6 +15,8 @@ pub const COMMON_ACTIONS: &[WeightedStep] =
 /// The actions that a run may leave out.
 pub const ACTIONS: &[WeightedStep] = &[
     (6, payments::refund),
+    (8, late_sales::pay_price_code),
+    (5, late_sales::review_late_sales),
     (2, tickets::add_ticket),
     (8, membership::join_group),
     (5, membership::leave_group),

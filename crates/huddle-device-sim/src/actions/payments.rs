@@ -99,12 +99,23 @@ pub fn send_new_submission(
     group: GroupIndex,
     build_request: impl FnOnce(String) -> Request,
 ) -> Option<()> {
-    let index = world.history.submissions.len();
-    let id: SubmissionId = format!("id{index}").parse().expect("the id is valid");
-    let device = world.users[user].device;
+    let id: SubmissionId = format!("id{}", world.history.submissions.len()).parse().expect("the id is valid");
+    let request = build_request(id.to_string());
+    send_submission_with_id(world, user, group, id, request)
+}
+
+/// Sends `request` under the new `id`, which must be its `reference`.
+pub fn send_submission_with_id(
+    world: &mut World,
+    user: UserId,
+    group: GroupIndex,
+    id: SubmissionId,
+    request: Request,
+) -> Option<()> {
+    let (index, device) = (world.history.submissions.len(), world.users[user].device);
     world.history.submissions.push(Submission {
         user,
-        request: build_request(id.to_string()),
+        request,
         id,
         group,
         device,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+pub use self::network::disconnect_temporarily;
 pub use self::process::stop_crashed_devices;
 pub use self::storage::save_backup;
 use crate::WeightedStep;

@@ -4,6 +4,8 @@ pub mod accusations;
 pub mod convergence;
 mod executions;
 pub mod finality;
+pub mod last_copy;
+pub mod late_sales;
 mod membership;
 mod settlement;
 mod tickets;
@@ -12,10 +14,12 @@ use crate::world::World;
 
 /// Runs the checks that need a healed world. The others run at each observation.
 pub fn check_final_state(world: &mut World) {
+    late_sales::wait_for_refunds(world);
     convergence::count_outcomes(world);
     membership::check_intents(world);
     crate::healing::close_stalls(world);
     executions::check_executions(world);
+    late_sales::check_refunds(world);
     accusations::check_proofs(world);
     tickets::check_held_value(world);
     settlement::check_settlements(world);

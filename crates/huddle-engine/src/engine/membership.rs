@@ -552,7 +552,11 @@ impl Engine {
             return Phase::Left;
         }
         if let Some(phase) = self.find_terminal_phase() {
-            let is_finished = self.check_handover(phase) && self.local.missed_ranges.is_empty();
+            // No member may hold the missed entries. A wake asks for them again.
+            let failure_count = self.catch_up.get_statistics().failed_backfill_count;
+            let is_fetching =
+                !self.local.missed_ranges.is_empty() && !self.replication.is_backfill_stalled(failure_count);
+            let is_finished = self.check_handover(phase) && !is_fetching;
             return match phase {
                 Phase::Left if !is_finished => Phase::Leaving,
                 Phase::Dissolved

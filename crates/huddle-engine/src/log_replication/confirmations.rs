@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use huddle_catchup::Inventory;
 use huddle_store::{Result as StoreResult, Store, Table, subtract_range};
-use huddle_types::{Account, AccountId, AccountStatus, Height};
+use huddle_types::{Account, AccountId, AccountStatus, Height, Voter};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
@@ -142,7 +142,11 @@ impl Confirmations {
         }
         let complete_members = self.list_complete_members(context);
         let mut members = context.ledger.iter_accounts().filter(|account| is_other_member(context, account));
-        members.all(|member| complete_members.contains(&member.id)) && !self.has_archived_member(context)
+        // Voters that have left still need this device's events, until they have closed the group with it.
+        let is_other_voter = |voter: &Voter| Some(voter.account) != context.account;
+        members.all(|member| complete_members.contains(&member.id))
+            && (context.ledger.is_dissolved() || !context.ledger.roster().voters.iter().any(is_other_voter))
+            && !self.has_archived_member(context)
     }
 
     fn is_legacy_copy_confirmed(&self, context: &Context) -> bool {

@@ -288,6 +288,19 @@ fn returning_till_fetches_the_log_from_a_follower_of_the_highest_rank() {
 }
 
 #[test]
+fn last_member_keeps_its_copy_while_a_leaver_still_votes_with_it() {
+    let mut network = Network::form_group(2);
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.wait_until(1, |engine| engine.list_members()[0].state == huddle_engine::MemberState::Left);
+    network.devices[1].engine.leave(network.now).unwrap();
+    network.run_without_devices(&[0], 30);
+    assert_eq!(network.devices[1].engine.get_status(network.now).voter_count, 2);
+    assert!(network.devices[1].engine.has_unconfirmed_copy());
+    network.run_for(Duration::from_secs(70));
+    assert_eq!(list_unconfirmed_devices(&network), [0; 0]);
+}
+
+#[test]
 fn leaver_is_needed_if_the_group_may_have_admitted_it_out_of_range() {
     let (key, mut admission_count) = (derive_key(1).get_public_key(), 0);
     for delay_ms in (0..1000).step_by(10) {

@@ -187,6 +187,7 @@ fn member_can_leave_and_host_can_dissolve_although_no_member_holds_the_missed_ow
     network.devices[0].engine.leave(network.now).unwrap();
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.devices[1].engine.get_status(network.now).voter_count, 1);
+    network.wait_for_phase(0, Phase::Left);
 
     let mut network = create_group_with_lost_records();
     let id = network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap().id;
