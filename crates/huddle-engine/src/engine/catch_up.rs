@@ -121,6 +121,8 @@ impl Engine {
         let is_forced = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait());
         let is_waiting = is_forced
             || self.is_behind_beacon()
+            // After a restart the only voter answers no pull for ordered events, and has no reason to create new ones.
+            || self.ledger.roster().voters.len() == 1 && !self.is_customer() && self.gossip.is_behind_summary(self.now)
             || self.progress.get_stall_time().is_some()
             || is_far_behind
             || self.gossip.is_lagging(self.now);

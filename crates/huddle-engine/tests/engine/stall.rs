@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, NewGroup, Phase, Request};
+use huddle_engine::{Config, Engine, NewGroup, Phase, Request};
 use huddle_store::MemoryDisk;
-use huddle_types::{Currency, KeySeed, SecretKey, TopUp, VendorIdentity};
+use huddle_types::{Currency, KeySeed, Medium, SecretKey, TopUp, VendorIdentity};
 
 use crate::network::{Network, derive_key};
 
+fn issue_identity() -> VendorIdentity {
+    let operator = SecretKey::from_seed([1; 32]);
+    VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 4000, KeySeed([2; 32]), &operator)
+}
+
 /// Returns a vendor's stall with its till and two more staff devices.
 pub fn open_stall() -> Network {
-    let operator = SecretKey::from_seed([1; 32]);
-    let identity =
-        VendorIdentity::issue("Tacos".parse().unwrap(), Currency::default(), 4000, KeySeed([2; 32]), &operator);
     let mut network = Network::default();
     network.add_device(MemoryDisk::new(), |config, store, now| {
-        let group = NewGroup::new_stall(&config, &identity, None)?;
+        let group = NewGroup::new_stall(&config, &issue_identity(), None)?;
         Engine::create(config, store, group, now)
     });
     for index in [1, 2] {
@@ -36,6 +38,33 @@ fn follower_fetches_missed_entries_from_other_staff_once_the_till_is_gone() {
     network.run_with_filter(Duration::from_secs(60), |_, _| false);
     network.run_with_filter(Duration::from_secs(20), |source, destination| source != 0 && destination != 0);
     assert_eq!(get_head(&network, 2), get_head(&network, 1));
+}
+
+/// Bug 875: the restarted till no longer gossips the events that it has ordered.
+#[test]
+fn follower_fetches_missed_entries_from_an_idle_till_that_has_restarted() {
+    let use_unicast = |config| Config { medium: Medium::Unicast, ..config };
+    let mut network = Network::default();
+    network.add_device(MemoryDisk::new(), |config, store, now| {
+        let group = NewGroup::new_stall(&config, &issue_identity(), None)?;
+        Engine::create(use_unicast(config), store, group, now)
+    });
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network
+        .add_device(MemoryDisk::new(), |config, store, now| Engine::join(use_unicast(config), store, &invite, "", now));
+    network.run_for(Duration::from_secs(10));
+    network.submit_transfer(0, "missed", 1, 1);
+    network.run_without_devices(&[0], 2);
+    // This requests a checkpoint, which prunes the events.
+    network.devices[0].engine.export_statement(network.now).unwrap();
+    network.run_without_devices(&[0], 2);
+    let [till, follower] = [network.devices.remove(0), network.devices.remove(0)];
+    network.add_device(till.disk, |config, store, now| Engine::open(use_unicast(config), store, now));
+    network.devices.push(follower);
+    network.run_without_devices(&[0], 2);
+    let head = network.devices[0].engine.get_log_head();
+    assert!(network.devices[1].engine.get_log_head().length < head.length);
+    network.wait_until(1, |engine| engine.get_log_head() == head);
 }
 
 #[test]

@@ -40,6 +40,9 @@ use far_ahead::{FAR_AHEAD_TIMEOUT, FarAhead};
 use history::FrameHistory;
 pub use transmit::OutgoingFrame;
 
+/// A sole voter sends a summary about every second.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The fixed settings of a [`Gossip`].
 #[derive(Debug, Clone, Copy)]
 pub struct GossipConfig {
@@ -117,6 +120,8 @@ pub struct Gossip {
     summary_at: Instant,
     /// When an unsolicited summary last arrived.
     summary_heard_at: Option<Instant>,
+    /// An event that this summary named, and that the pool lacked.
+    missed_event: Option<EventId>,
     is_active: bool,
     /// Whether the next turn is now, because this node wakes a quiet group.
     is_waking: bool,
@@ -173,6 +178,7 @@ impl Gossip {
             repair_credit: rng.random(),
             summary_at: now,
             summary_heard_at: None,
+            missed_event: None,
             is_active: false,
             is_waking: false,
             skipped_turns: Default::default(),
@@ -372,6 +378,16 @@ impl Gossip {
     /// Returns when `voter` last had an event verified or was heard directly.
     pub fn get_last_heard(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at.max(self.pool.peers.get_heard_at(voter))
+    }
+
+    /// Returns whether a voter's recent periodic summary names an event that this node still lacks.
+    pub fn is_behind_summary(&self, now: Instant) -> bool {
+        self.summary_heard_at.is_some_and(|time| now - time < SUMMARY_TIMEOUT)
+            && self.missed_event.is_some_and(|id| self.lacks_event(id))
+    }
+
+    fn lacks_event(&self, id: EventId) -> bool {
+        !self.pool.is_ordered(id) && self.pool.table.get_records(id).is_empty()
     }
 
     /// Returns when a voter's periodic summary last arrived. It names no sender, and other members send none.

@@ -304,25 +304,28 @@ impl Gossip {
         match section {
             Section::Summary(summary) => {
                 self.summary_heard_at = Some(now);
-                self.process_summary(now, &summary);
+                self.missed_event = self.process_summary(now, &summary);
             }
             Section::Pull(pull) => self.process_pull(now, peer, &pull),
             _ => {}
         }
     }
 
-    fn process_summary(&mut self, now: Instant, summary: &Summary) {
+    /// Returns an event that `summary` names and this node lacks.
+    fn process_summary(&mut self, now: Instant, summary: &Summary) -> Option<EventId> {
         let Some(claims) = self.pool.table.expand_summary(summary) else {
-            return self.far_ahead.record_claim(now, summary.epoch > self.pool.table.epoch);
+            self.far_ahead.record_claim(now, summary.epoch > self.pool.table.epoch);
+            return None;
         };
-        let is_lacking = |&id: &EventId| !self.pool.is_ordered(id) && self.pool.table.get_records(id).is_empty();
-        self.puller.is_behind_peer |= claims.iter().any(is_lacking);
+        let missed_event = claims.iter().copied().find(|&id| self.lacks_event(id));
+        self.puller.is_behind_peer |= missed_event.is_some();
         let far_count = claims.iter().filter(|&&id| self.pool.is_far_ahead(id)).count();
         self.far_ahead.record_claim(now, 2 * far_count > claims.len());
+        missed_event
     }
 
     fn process_pull(&mut self, now: Instant, peer: PeerId, pull: &Pull) {
-        pull.summary.iter().for_each(|(summary, _)| self.process_summary(now, summary));
+        pull.summary.iter().for_each(|(summary, _)| _ = self.process_summary(now, summary));
         let mut events = list_requested_events(&self.pool, pull);
         let (voter_count, round_trip) = (self.pool.table.get_voters().len(), self.get_round_trip());
         let (mut class, mut due_at) = (TrafficClass::Repair, now);
