@@ -42,3 +42,8 @@ A backup from release 0.1.0 under the 0.1.0 binary reads no counter, and nothing
 
 One file now holds what several did, but a group must keep running (REC-12). The export then stands in for everything except tickets, and the damaged file is
 kept. A damaged export is renamed and rebuilt.
+
+## Cost
+
+A restart and stop of a node without groups makes 17 syncs, where 0.4.1 made none. At a load average of 100, the median of 9 such starts rose from 11 ms to
+58 ms, but the new binary was a development build and the old one a release build. The export takes 72 kB of disk on the fixture's customer.

@@ -54,7 +54,8 @@ impl Replica {
 
     /// Opens the export, and returns its rows. A damaged file is renamed, so that a new one replaces it.
     pub fn open_export(path: PathBuf) -> (Self, Vec<Row>) {
-        let mut replica = Self::new(path);
+        // The primary restores any row that a power loss takes from the export, so a start need not sync it.
+        let mut replica = Self { needs_sync: false, ..Self::new(path) };
         let rows = replica.read_rows().unwrap_or_else(|error| {
             tracing::warn!(%error, path = %replica.path.display(), "failed to read the export of the device store");
             if matches!(error, StoreError::Corrupt(_) | StoreError::UnknownVersion(_)) {
