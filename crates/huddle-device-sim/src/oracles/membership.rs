@@ -1,7 +1,7 @@
-//! A join or leave that a device has acknowledged takes effect, unless a fault takes its store, or a restored store
-//! says that it has withdrawn the request.
+//! A join or leave that a device has acknowledged takes effect, unless a fault takes its store, or the status
+//! says that the device has withdrawn it.
 
-use huddle_engine::{EntryKind, EntryResult};
+use huddle_engine::{EntryKind, EntryResult, Phase};
 use huddle_node::Group;
 
 use super::convergence::{GroupState, get_group_state};
@@ -14,7 +14,7 @@ pub fn check_intents(world: &mut World) {
             continue;
         }
         let status = world.query_group(world.users[user].device, group, Group::get_status);
-        if status.is_some_and(|status| status.withdrawn_request.is_some()) {
+        if status.is_some_and(|status| status.withdrawn_request.is_some() || status.phase == Phase::JoinWithdrawn) {
             world.count("checked.intent.withdrawn");
             continue;
         }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_engine::SubmissionState;
 use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
 use huddle_settlement::{Settlement, Terms, Vendor, compute_remainder, settle};
@@ -13,6 +14,7 @@ use rand::RngExt;
 use super::accusations;
 use super::tickets::{sum_issued_value, sum_sales};
 use crate::actions::stalls::export_statement;
+use crate::history::{History, Submission};
 use crate::world::{GroupIndex, UserId, World};
 
 const ORACLE: &str = "settlement";
@@ -110,7 +112,7 @@ fn check_collection(world: &mut World, Collection { statements, mut known_stalls
     ));
     check_honesty(world, &settlement);
     // A stall's file may hold final entries that no device has shown.
-    if log_lengths.iter().any(|(&group, &length)| length > world.history.measure_shown_prefix(group)) {
+    if log_lengths.iter().any(|(&group, &length)| may_hold_unshown_payment(&world.history, group, length)) {
         return world.count("checked.settlement.unshown_entries");
     }
     check_remainders(world, &statements, &known_stalls);
@@ -118,6 +120,16 @@ fn check_collection(world: &mut World, Collection { statements, mut known_stalls
     if is_complete {
         check_amounts(world, &settlement, &known_stalls);
     }
+}
+
+/// Returns whether the first `log_length` entries of `group` may hold a payment or refund that no device has shown.
+fn may_hold_unshown_payment(history: &History, group: GroupIndex, log_length: u64) -> bool {
+    let may_be_applied = |submission: &Submission| {
+        let answer = submission.answers.get(&group);
+        answer.is_some_and(|answer| answer.is_none_or(|answer| answer.state == SubmissionState::Applied))
+            && history.iter_executions(submission).next().is_none()
+    };
+    log_length > history.measure_shown_prefix(group) && history.submissions.iter().any(may_be_applied)
 }
 
 /// These hold for any subset of the files.
