@@ -1,5 +1,6 @@
 //! Runs a renewal: connects [`Negotiation`] and [`Renewal`] to the link, the signer and the store.
 
+mod announcer;
 mod loss_report;
 mod notice;
 mod plan;
@@ -8,13 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
-use huddle_link::{MemberId, Recipient, Sender, TrafficClass};
+use huddle_link::{Recipient, Sender, TrafficClass};
 use huddle_store::Result as StoreResult;
 use huddle_types::{EventRef, GroupId, Hash, Height, Instant, LogRecord, Operation, PublicKey, Signature, Voter};
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 
+use self::announcer::{Announcer, Peers};
 use self::loss_report::{LossReports, find_sole_voter};
+use self::notice::{Situation, build_notice};
 use self::plan::Plan;
 use super::Engine;
 use super::start::load_ledger;
@@ -34,12 +36,6 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(6);
 /// The interval between a voter's announcements, for each voter of the roster, and its minimum.
 const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(15);
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
-/// An unchanged state is repeated after a third of its age, up to this interval. That leaves airtime for missing events.
-const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(1200);
-/// On unicast media, the longest wait for the link's grant of the next copy.
-const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
-/// Of the voters that hold the same tips or agreement, about this many send them in each interval.
-const SENDER_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct RenewalState {
@@ -64,19 +60,18 @@ pub(super) struct RenewalState {
     blocked_height: Option<Height>,
     /// Whether a voter that signs no events has announced since the last step.
     has_request: bool,
-    /// This voter's latest announcement, and whether to send it.
-    announcement: Option<Announcement>,
-    is_announcement_due: bool,
-    /// On unicast media, the voters that have yet to get a copy in this pass.
-    recipients: Vec<PublicKey>,
-    copy_due_at: Instant,
-    /// Each other voter's latest signed state, and the voter whose state it has asked for.
-    signed_states: BTreeMap<MemberId, (VoterState, Signature)>,
-    missing_voters: BTreeMap<PublicKey, MemberId>,
-    /// When the own state last changed, and when it was last announced.
-    changed_at: Instant,
-    announced_at: Instant,
+    announcer: Announcer,
     next_step_at: Instant,
+}
+
+impl RenewalState {
+    fn split_announcer(&mut self, own_key: PublicKey, height: Height) -> (&mut Announcer, Peers<'_>) {
+        let (negotiation, signing) = (&self.negotiation, self.signing.as_ref());
+        (
+            &mut self.announcer,
+            Peers { own_key, height, negotiation, signing, is_waiting_to_sign: self.candidate.is_some() },
+        )
+    }
 }
 
 fn hash_state(group: &GroupId, state: &VoterState) -> Hash {
@@ -137,12 +132,13 @@ impl Engine {
 
     pub(super) fn handle_announcement(&mut self, announcement: Announcement) {
         let Announcement { state, signature, tips, agreement, missing_voter, forwarded } = announcement;
-        // A forwarded state can be older than the one that this voter holds.
-        if let Some((state, signature)) = forwarded
-            && self.is_voter_missing(&state.key)
-            && (self.matches_own_state(&state) || self.find_voter_state(&state.key).is_none())
+        let (announcer, peers) = self.renewal.split_announcer(self.key, self.ledger.height());
+        if let Some((state, signature)) = forwarded.filter(|(state, _)| announcer.needs_forwarded_state(state, &peers))
         {
             self.handle_announcement(Announcement::new(state, signature));
+        }
+        if self.renewal.announcer.handle_request(&state, missing_voter, self.link.is_broadcast()) {
+            return;
         }
         let LocalView { group, keys, height, .. } = build_view(&self.ledger, self.key, None);
         let verify = |key, digest, signature| self.verifier.verify(key, &digest, signature);
@@ -159,22 +155,6 @@ impl Engine {
             !cut.is_superseded(&self.ledger)
                 && keys.iter().chain(endorsements.keys()).collect::<BTreeSet<_>>().into_iter().all(is_endorser)
         };
-        let is_known = self.renewal.signed_states.contains_key(&(&state.key).into());
-        self.renewal.missing_voters.extend(missing_voter.filter(|_| is_known).map(|missing| (state.key, missing)));
-        // The renewal may have removed the sender from the roster.
-        if let Some(own) = self.renewal.announcement.as_ref().filter(|own| own.state.stage == Stage::Complete)
-            && state.height <= own.state.height
-        {
-            match state.stage {
-                Stage::Complete => {}
-                _ if self.link.is_broadcast() => self.renewal.is_announcement_due = true,
-                _ if is_known && !self.renewal.recipients.contains(&state.key) => {
-                    self.renewal.recipients.push(state.key)
-                }
-                _ => {}
-            }
-            return;
-        }
         if state.key == self.key || !keys.contains(&state.key) || !keys.contains(&self.key) || !is_valid_state() {
             return self.increment_counter("refused_announcements");
         }
@@ -185,28 +165,34 @@ impl Engine {
             self.renewal.has_request |= matches!(state.stage, Stage::Stopped | Stage::Signed);
             self.request_tips(&tips);
         }
-        self.renewal.signed_states.insert((&state.key).into(), (state.clone(), signature));
+        self.renewal.announcer.record_state(state.clone(), signature);
         let presence_cutoff = self.now.saturating_sub(BLOCK_TIMEOUT);
         self.renewal.negotiation.record_state(state, agreement, self.now, presence_cutoff);
     }
 
-    fn find_voter_state(&self, key: &PublicKey) -> Option<&VoterState> {
-        self.renewal.negotiation.iter_states(self.ledger.height()).find(|state| state.key == *key)
+    /// Returns what the lost stores that this node knows of require.
+    pub(super) fn assess_renewal_need(&self) -> Need {
+        match self.find_lost_sole_voter() {
+            Some(_) => Need::Unsafe,
+            None => self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer),
+        }
     }
 
-    /// Returns whether `state` endorses the own cut, and has signatures if this voter has signed or waits to sign.
-    fn matches_own_state(&self, state: &VoterState) -> bool {
-        let get_proposal = |state: &VoterState| (state.ballot, state.endorsement.map(|(hash, _)| hash));
-        // The lost stores sign after the intact ones.
-        let is_awaited = self.renewal.candidate.is_some() && (state.resume.is_none() || state.claim != Claim::Absent);
-        self.renewal.announcement.as_ref().is_some_and(|Announcement { state: own, .. }| {
-            get_proposal(state) == get_proposal(own)
-                && state.signatures.len() >= own.signatures.len().max(is_awaited.into())
-        })
-    }
-
-    fn is_voter_missing(&self, key: &PublicKey) -> bool {
-        *key != self.key && !self.find_voter_state(key).is_some_and(|state| self.matches_own_state(state))
+    /// Says why this node or its group waits, if a lost or restored store is the cause.
+    pub(super) fn build_store_notice(&self) -> Option<StoreNotice> {
+        if self.ledger.is_closed() || !self.has_ledger() {
+            return None;
+        }
+        let situation = Situation {
+            need: self.assess_renewal_need(),
+            own_state: self.renewal.announcer.get_own_state(),
+            lost_sole_voter: self.find_lost_sole_voter(),
+            refusal: self.renewal.refusal.map(|(_, error)| error),
+            is_unconfirmed: self.renewal.unconfirmed_cut.is_some(),
+            is_replaced: self.is_replaced_device() && !self.is_renewing(),
+            is_unverified: self.signer.is_restored && !self.signer.is_verified() && !self.is_current(),
+        };
+        build_notice(&self.ledger, &self.build_own_view(), &self.renewal.negotiation, situation)
     }
 
     /// Requests those of `tips` that would change the own cut, including the other side of a fork.
@@ -435,14 +421,8 @@ impl Engine {
             state.confirmation = UserConfirmation::Awaited;
         }
         let signature = self.secret_key.sign(&hash_state(self.ledger.group(), &state));
-        let renewal = &mut self.renewal;
-        if renewal.announcement.as_ref().is_none_or(|previous| previous.state != state) {
-            renewal.changed_at = self.now;
-        }
-        renewal.announcement = Some(Announcement { tips, agreement, ..Announcement::new(state, signature) });
-        if self.now - renewal.announced_at >= MAX_REPEAT_INTERVAL.min((self.now - renewal.changed_at) / 3) {
-            (renewal.is_announcement_due, renewal.announced_at) = (true, self.now);
-        }
+        let announcement = Announcement { tips, agreement, ..Announcement::new(state, signature) };
+        self.renewal.announcer.set_announcement(self.now, announcement);
     }
 
     /// Applies the renewal once every voter has signed it.
@@ -467,7 +447,7 @@ impl Engine {
         }
         // Every node continues from the stored bytes, however it got them.
         self.ledger = load_ledger(&self.store, self.ledger.genesis().clone(), self.verifier.clone())?;
-        if let Some(Announcement { state, .. }) = self.renewal.announcement.take() {
+        if let Some(state) = self.renewal.announcer.get_own_state().cloned() {
             self.set_announcement(VoterState { stage: Stage::Complete, ..state }, Vec::new());
             self.renewal.next_step_at = self.now;
         }
@@ -480,62 +460,42 @@ impl Engine {
 
     pub(super) fn send_announcement(&mut self) {
         self.send_loss_report();
-        let is_due = self.renewal.is_announcement_due || !self.renewal.recipients.is_empty();
-        let announcement = self.renewal.announcement.as_ref().filter(|_| is_due && !self.signer.has_changes());
-        let Some(announcement) = announcement.cloned() else { return };
+        if self.signer.has_changes() {
+            return;
+        }
         // Each step of a running renewal sends once. Answers after it are limited to the same rate.
-        if self.renewal.recipients.is_empty() {
-            if announcement.state.stage == Stage::Complete {
+        if let Some(stage) = self.renewal.announcer.get_due_stage() {
+            if stage == Stage::Complete {
                 if !self.check_timer(self.renewal.next_step_at) {
                     return;
                 }
                 self.renewal.next_step_at = self.now + self.get_announcement_interval();
             }
-            self.renewal.is_announcement_due = false;
+            // On unicast media, a message to all would be relayed to each voter several times.
+            let keys = build_view(&self.ledger, self.key, None).keys.into_iter();
+            self.renewal
+                .announcer
+                .start_pass(keys.filter(|key| *key != self.key && !self.link.is_broadcast()).collect());
             if self.link.is_broadcast() {
-                return self.send_abridged_announcement(announcement, None);
+                return self.send_announcement_to(None);
             }
-            // A message to all would be relayed to each voter several times.
-            let keys = build_view(&self.ledger, self.key, None).keys;
-            self.renewal.recipients = keys.into_iter().filter(|key| *key != self.key).collect();
         }
         // A copy is built only when it is granted, because the link drops messages that have waited for long.
         // After a timeout it is queued anyway, or the queued sync requests would take every grant.
-        while !self.renewal.recipients.is_empty()
-            && self.check_timer(self.link.get_grant_time(TrafficClass::Message).min(self.renewal.copy_due_at))
-            && let Some(key) = self.renewal.recipients.pop()
+        while let Some(deadline) = self.renewal.announcer.get_copy_deadline()
+            && self.check_timer(self.link.get_grant_time(TrafficClass::Message).min(deadline))
         {
-            self.renewal.copy_due_at = self.now + MAX_COPY_INTERVAL;
-            self.send_abridged_announcement(announcement.clone(), Some(key));
+            let recipient = self.renewal.announcer.pop_recipient(self.now);
+            self.send_announcement_to(recipient);
         }
     }
 
-    /// Sends `announcement` to `recipient` or to all, without the parts that they have or probably get from others.
-    fn send_abridged_announcement(&mut self, mut announcement: Announcement, recipient: Option<PublicKey>) {
-        let (own, keys) = (&announcement.state, build_view(&self.ledger, self.key, None).keys);
-        let mut should_send = |has_part: &dyn Fn(&VoterState) -> bool| {
-            let states = self.renewal.negotiation.iter_states(own.height).chain([own]);
-            let holders = Vec::from_iter(states.filter(|state| has_part(state)));
-            let sender_count = holders.iter().filter(|state| state.stage == own.stage).count() as u32;
-            recipient.map_or(holders.len() < keys.len(), |key| holders.iter().all(|state| state.key != key))
-                && self.rng.random_ratio(SENDER_COUNT, sender_count.max(SENDER_COUNT))
-        };
-        if !should_send(&|state| state.tips_tag == own.tips_tag) {
-            announcement.tips.clear();
+    fn send_announcement_to(&mut self, recipient: Option<PublicKey>) {
+        let LocalView { keys, height, .. } = build_view(&self.ledger, self.key, None);
+        let (announcer, peers) = self.renewal.split_announcer(self.key, height);
+        if let Some(announcement) = announcer.build_message(recipient, &keys, &peers, &mut self.rng) {
+            let recipient = recipient.map_or(Recipient::All, |key| Recipient::Member((&key).into()));
+            self.send_message(recipient, &Message::Renewal(Box::new(announcement)));
         }
-        let signers = self.renewal.signing.as_ref().map(Plan::get_signatures);
-        if !should_send(&|state| signers.is_some_and(|signers| signers.contains_key(&state.key))) {
-            announcement.agreement = None;
-        }
-        if let Some(recipient) = recipient {
-            let missing = Vec::from_iter(keys.iter().filter(|&key| *key != recipient && self.is_voter_missing(key)));
-            announcement.missing_voter = missing.choose(&mut self.rng).map(|&key| key.into());
-            let requested = self.renewal.missing_voters.remove(&recipient);
-            let signed_state = requested.and_then(|voter| self.renewal.signed_states.get(&voter));
-            announcement.forwarded =
-                signed_state.filter(|(state, _)| state.resume.is_some() || self.matches_own_state(state)).cloned();
-        }
-        let recipient = recipient.map_or(Recipient::All, |key| Recipient::Member((&key).into()));
-        self.send_message(recipient, &Message::Renewal(Box::new(announcement)));
     }
 }

@@ -2,94 +2,95 @@
 
 use std::collections::BTreeMap;
 
+use huddle_ledger::{Ledger, RenewalError};
 use huddle_types::PublicKey;
 
 use crate::StoreNotice;
-use crate::engine::Engine;
-use crate::signer::negotiation::{Need, UserConfirmation};
+use crate::signer::negotiation::{LocalView, Need, Negotiation, UserConfirmation, VoterState};
 
 const REMEDY: &str = "Unless members with a later roster come into range, or an only voter restarts with its original \
                       state directory, export a statement and open a new group.";
 
-impl Engine {
-    /// Returns what the lost stores that this node knows of require.
-    pub(in crate::engine) fn assess_renewal_need(&self) -> Need {
-        match self.find_lost_sole_voter() {
-            Some(_) => Need::Unsafe,
-            None => self.renewal.negotiation.assess_need(&self.build_own_view(), &self.signer),
-        }
-    }
+/// What a node knows apart from the other voters' announcements.
+pub(super) struct Situation<'a> {
+    pub need: Need,
+    pub own_state: Option<&'a VoterState>,
+    pub lost_sole_voter: Option<PublicKey>,
+    /// Why this voter has refused a cut.
+    pub refusal: Option<RenewalError>,
+    /// Whether the renewal waits for this device's user.
+    pub is_unconfirmed: bool,
+    /// Whether another device of this member has the vote.
+    pub is_replaced: bool,
+    /// Whether this store was restored, and no quorum has vouched for it.
+    pub is_unverified: bool,
+}
 
-    /// Says why this node or its group waits, if a lost or restored store is the cause.
-    pub(in crate::engine) fn build_store_notice(&self) -> Option<StoreNotice> {
-        if self.ledger.is_closed() || !self.has_ledger() {
-            return None;
+pub(super) fn build_notice(
+    ledger: &Ledger,
+    view: &LocalView,
+    negotiation: &Negotiation,
+    situation: Situation,
+) -> Option<StoreNotice> {
+    let Situation { need, own_state, lost_sole_voter, refusal, is_unconfirmed, is_replaced, is_unverified } = situation;
+    let own = own_state.filter(|own| own.height == view.height);
+    let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
+    let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
+        let accounts = view.keys.iter().filter(|key| is_listed(key)).filter_map(|key| ledger.find_account(key));
+        Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
+    };
+    let lost = negotiation.collect_resumes(view);
+    let lost_names = list_names(&|key| lost.contains_key(key) || Some(*key) == lost_sole_voter);
+    let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
+    let is_awaited =
+        |key: &PublicKey| states.get(key).is_some_and(|state| state.confirmation == UserConfirmation::Awaited);
+    let cause = match lost_names.is_empty() {
+        true => "A recovery from lost stores has started.".to_owned(),
+        false => format!("The stores of {lost_names} were lost or restored."),
+    };
+    let (code, message) = match need {
+        _ if is_replaced && !states.contains_key(&view.key) => (
+            "store_replaced",
+            "Another device of this member has the vote. This one takes it over if that device stops.".to_owned(),
+        ),
+        Need::Unsafe => ("too_few_intact_voters", format!("{cause} Too few other voters can vouch for them. {REMEDY}")),
+        Need::Renewal if !refusing_names.is_empty() => {
+            let own_reason = refusal.map(|error| format!(": {error}")).unwrap_or_default();
+            let finding = format!("{refusing_names} found that a recovery could reverse final entries{own_reason}");
+            ("too_few_intact_voters", format!("{cause} {finding}. {REMEDY}"))
         }
-        let view = self.build_own_view();
-        let negotiation = &self.renewal.negotiation;
-        let own = self.renewal.announcement.iter().map(|own| &own.state).filter(|own| own.height == view.height);
-        let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
-        let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
-            let accounts =
-                view.keys.iter().filter(|key| is_listed(key)).filter_map(|key| self.ledger.find_account(key));
-            Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
-        };
-        let lost = negotiation.collect_resumes(&view);
-        let lost_sole_voter = self.find_lost_sole_voter();
-        let lost_names = list_names(&|key| lost.contains_key(key) || Some(*key) == lost_sole_voter);
-        let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
-        let is_unconfirmed =
-            |key: &PublicKey| states.get(key).is_some_and(|state| state.confirmation == UserConfirmation::Awaited);
-        let cause = match lost_names.is_empty() {
-            true => "A recovery from lost stores has started.".to_owned(),
-            false => format!("The stores of {lost_names} were lost or restored."),
-        };
-        let (code, message) = match self.assess_renewal_need() {
-            _ if self.is_replaced_device() && !self.is_renewing() && !states.contains_key(&self.key) => (
-                "store_replaced",
-                "Another device of this member has the vote. This one takes it over if that device stops.".to_owned(),
-            ),
-            Need::Unsafe => {
-                ("too_few_intact_voters", format!("{cause} Too few other voters can vouch for them. {REMEDY}"))
-            }
-            Need::Renewal if !refusing_names.is_empty() => {
-                let own_reason = self.renewal.refusal.map(|(_, error)| format!(": {error}")).unwrap_or_default();
-                let finding = format!("{refusing_names} found that a recovery could reverse final entries{own_reason}");
-                ("too_few_intact_voters", format!("{cause} {finding}. {REMEDY}"))
-            }
-            Need::Renewal if self.renewal.unconfirmed_cut.is_some() => {
-                let others = list_names(&|key| *key != self.key && is_unconfirmed(key));
-                let ending = if others.is_empty() { others } else { format!(" {others} must confirm too.") };
-                let message = format!(
-                    "{cause} The devices here cannot exclude that other ones have continued the group. To recover, run \
-                     `huddle confirm-device`. That states that you have used the group on no other device since it last \
-                     worked on this one, and that the former devices of {lost_names} will never run it again. If either is \
-                     false, start those devices instead: the recovery could reverse final payments.{ending}"
-                );
-                ("device_unconfirmed", message)
-            }
-            Need::Renewal => {
-                let (missing, unconfirmed) =
-                    (list_names(&|key| *key != self.key && !states.contains_key(key)), list_names(&is_unconfirmed));
-                let ending = if !missing.is_empty() {
-                    format!("Missing: {missing}")
-                } else if !unconfirmed.is_empty() {
-                    format!(
-                        "{unconfirmed} must run `huddle confirm-device`. That states that they have used the group on no \
-                         other device, and that the former devices of {lost_names} will never run it again"
-                    )
-                } else {
-                    "All have answered".into()
-                };
-                ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
-            }
-            _ if !lost.is_empty() || self.signer.is_restored && !self.signer.is_verified() && !self.is_current() => {
-                let subject = if view.resume.is_some() || lost.is_empty() { "this device" } else { &lost_names };
-                let effect = "It has no vote until a quorum has vouched for it.";
-                ("store_unverified", format!("The store of {subject} was lost or restored. {effect}"))
-            }
-            Need::None | Need::Cancellation => return None,
-        };
-        Some(StoreNotice { code: code.to_owned(), message })
-    }
+        Need::Renewal if is_unconfirmed => {
+            let others = list_names(&|key| *key != view.key && is_awaited(key));
+            let ending = if others.is_empty() { others } else { format!(" {others} must confirm too.") };
+            let message = format!(
+                "{cause} The devices here cannot exclude that other ones have continued the group. To recover, run \
+                 `huddle confirm-device`. That states that you have used the group on no other device since it last \
+                 worked on this one, and that the former devices of {lost_names} will never run it again. If either is \
+                 false, start those devices instead: the recovery could reverse final payments.{ending}"
+            );
+            ("device_unconfirmed", message)
+        }
+        Need::Renewal => {
+            let (missing, unconfirmed) =
+                (list_names(&|key| *key != view.key && !states.contains_key(key)), list_names(&is_awaited));
+            let ending = if !missing.is_empty() {
+                format!("Missing: {missing}")
+            } else if !unconfirmed.is_empty() {
+                format!(
+                    "{unconfirmed} must run `huddle confirm-device`. That states that they have used the group on no \
+                     other device, and that the former devices of {lost_names} will never run it again"
+                )
+            } else {
+                "All have answered".into()
+            };
+            ("renewal_needs_all_voters", format!("{cause} Recovery needs every voter. {ending}."))
+        }
+        _ if !lost.is_empty() || is_unverified => {
+            let subject = if view.resume.is_some() || lost.is_empty() { "this device" } else { &lost_names };
+            let effect = "It has no vote until a quorum has vouched for it.";
+            ("store_unverified", format!("The store of {subject} was lost or restored. {effect}"))
+        }
+        Need::None | Need::Cancellation => return None,
+    };
+    Some(StoreNotice { code: code.to_owned(), message })
 }
