@@ -34,3 +34,17 @@ the safety argument no longer uses the ballots.
 - A lost store now signs and completes in one step. A lost leaver then turned its radio off with the only full set of signatures (bug 830).
 - The lost voter completes first, so a test that wipes the other voter at that moment finds a counter that has vouched and holds no new id. That asks for a confirmation. Recording the
   new id with the signature would be unsound: another cut can give that id to another device.
+
+## The cost of signing last
+
+The cells are the mean longest stall in the simulator, with a third of the stores wiped, at 20% loss. The middle rows have 8 seeds, and the others 16.
+
+| Build | 35 voters, broadcast | 5, broadcast | 12, `shared_unicast` | 6, `shared_unicast` |
+| --- | --- | --- | --- | --- |
+| 0.4.1 | 14.3 s | 4.4 s | 25.2 s | 12.6 s |
+| Lost stores sign last | 20.0 s | | | |
+| A voter names one that it lacks, which then repeats at the full rate | 21.7 s | | | |
+| Instead, a broadcast is built only when the link grants it | 17.9 s | | | |
+| That, one repetition per naming, and a sixth as many agreements at 35 voters (chosen) | 14.1 s | 4.8 s | 31.6 s | 13.7 s |
+
+The first guess, that signers repeated too rarely, was wrong. The 5 kB agreement used up its sender's share of the channel, and the states that the lost voters waited for queued behind it.

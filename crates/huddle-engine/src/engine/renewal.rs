@@ -66,11 +66,7 @@ pub(super) struct RenewalState {
 
 impl RenewalState {
     fn split_announcer(&mut self, own_key: PublicKey, height: Height) -> (&mut Announcer, Peers<'_>) {
-        let (negotiation, signing) = (&self.negotiation, self.signing.as_ref());
-        (
-            &mut self.announcer,
-            Peers { own_key, height, negotiation, signing, is_waiting_to_sign: self.candidate.is_some() },
-        )
+        (&mut self.announcer, Peers { own_key, height, negotiation: &self.negotiation, signing: self.signing.as_ref() })
     }
 }
 
@@ -136,6 +132,9 @@ impl Engine {
         if let Some((state, signature)) = forwarded.filter(|(state, _)| announcer.needs_forwarded_state(state, &peers))
         {
             self.handle_announcement(Announcement::new(state, signature));
+        }
+        if missing_voter == Some((&self.key).into()) {
+            self.renewal.announcer.request_repetition();
         }
         if self.renewal.announcer.handle_request(&state, missing_voter, self.link.is_broadcast()) {
             return;
@@ -406,6 +405,7 @@ impl Engine {
     fn set_announcement(&mut self, mut state: VoterState, tips: Vec<EventRef>) {
         let cut_hash = state.endorsement.map(|(hash, _)| hash);
         state.is_refused |= self.renewal.refusal.is_some_and(|(refused_hash, _)| Some(refused_hash) == cut_hash);
+        state.is_waiting_to_sign = self.renewal.candidate.is_some();
         let mut agreement = None;
         if let Some(plan) = &self.renewal.signing {
             state.signatures = plan.get_signatures()[&self.key].clone();
@@ -465,6 +465,10 @@ impl Engine {
         }
         // Each step of a running renewal sends once. Answers after it are limited to the same rate.
         if let Some(stage) = self.renewal.announcer.get_due_stage() {
+            // A queued announcement would delay the later ones, so it too is built only when it is granted.
+            if self.link.is_broadcast() && !self.check_timer(self.link.get_grant_time(TrafficClass::Message)) {
+                return;
+            }
             if stage == Stage::Complete {
                 if !self.check_timer(self.renewal.next_step_at) {
                     return;

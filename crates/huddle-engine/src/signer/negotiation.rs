@@ -80,6 +80,8 @@ pub struct VoterState {
     pub tips_tag: [u8; 4],
     /// The hash of the cut that it endorses in `ballot`, and its endorsement.
     pub endorsement: Option<(Hash, Signature)>,
+    /// Whether it holds an agreement on that cut, and waits to sign it.
+    pub is_waiting_to_sign: bool,
     /// Whether it has found that the renewal could reverse a final entry.
     pub is_refused: bool,
     /// Its signatures over the renewal's checkpoints, or none yet.
@@ -97,9 +99,9 @@ pub struct Announcement {
     pub tips: Vec<EventRef>,
     /// The agreement behind [`Stage::Signed`], under the same condition.
     pub agreement: Option<(Ballot, Agreement)>,
-    /// On unicast media, a voter whose endorsement or signatures the sender lacks. The two may have no link.
+    /// A voter whose endorsement or signatures the sender lacks. On unicast media the two may have no link.
     pub missing_voter: Option<MemberId>,
-    /// The signed state of the recipient's `missing_voter`.
+    /// On unicast media, the signed state of the recipient's `missing_voter`.
     pub forwarded: Option<(VoterState, Signature)>,
 }
 
@@ -383,6 +385,7 @@ impl Negotiation {
             confirmation: UserConfirmation::None,
             tips_tag,
             endorsement,
+            is_waiting_to_sign: false,
             is_refused,
             signatures: Vec::new(),
         };

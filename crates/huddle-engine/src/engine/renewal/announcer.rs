@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_link::MemberId;
-use huddle_types::{Height, Instant, PublicKey, Signature};
+use huddle_types::{Hash, Height, Instant, PublicKey, Signature};
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
@@ -18,6 +18,9 @@ const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(1200);
 const MAX_COPY_INTERVAL: Duration = Duration::from_secs(1);
 /// Of the voters that hold the same tips or agreement, about this many send them in each interval.
 const SENDER_COUNT: u32 = 3;
+/// An agreement has about 140 bytes per voter, and delays its sender's later states. In a larger roster it is broadcast
+/// proportionally less often.
+const MAX_FULL_RATE_VOTER_COUNT: u32 = 6;
 
 /// What this voter knows of the others.
 pub(super) struct Peers<'a> {
@@ -26,8 +29,6 @@ pub(super) struct Peers<'a> {
     pub negotiation: &'a Negotiation,
     /// The plan that this voter has signed.
     pub signing: Option<&'a Plan>,
-    /// Whether it has an agreed plan that it may not sign yet.
-    pub is_waiting_to_sign: bool,
 }
 
 impl Peers<'_> {
@@ -67,6 +68,11 @@ impl Announcer {
         }
     }
 
+    /// Makes the next step repeat the announcement, because a voter lacks it.
+    pub fn request_repetition(&mut self) {
+        self.announced_at = Instant::default();
+    }
+
     /// Keeps another voter's verified `state` for forwarding.
     pub fn record_state(&mut self, state: VoterState, signature: Signature) {
         self.signed_states.insert((&state.key).into(), (state, signature));
@@ -91,22 +97,22 @@ impl Announcer {
     /// Returns whether to use a forwarded `state`, which can be older than the one that this voter holds.
     pub fn needs_forwarded_state(&self, state: &VoterState, peers: &Peers) -> bool {
         self.is_voter_missing(&state.key, peers)
-            && (self.matches_own_state(state, peers) || peers.find_state(&state.key).is_none())
+            && (self.matches_own_state(state) || peers.find_state(&state.key).is_none())
     }
 
     /// Returns whether `state` endorses the own cut, and has signatures if this voter has signed or waits for them.
-    fn matches_own_state(&self, state: &VoterState, peers: &Peers) -> bool {
+    fn matches_own_state(&self, state: &VoterState) -> bool {
         let get_proposal = |state: &VoterState| (state.ballot, state.endorsement.map(|(hash, _)| hash));
         self.get_own_state().is_some_and(|own| {
             // Intact stores sign first, then the lost ones that can vouch, and then the others.
             let is_earlier = state.resume.is_none() || own.claim != Claim::Unused && state.claim != Claim::Absent;
-            let min_signature_count = own.signatures.len().max((peers.is_waiting_to_sign && is_earlier).into());
+            let min_signature_count = own.signatures.len().max((own.is_waiting_to_sign && is_earlier).into());
             get_proposal(state) == get_proposal(own) && state.signatures.len() >= min_signature_count
         })
     }
 
     fn is_voter_missing(&self, key: &PublicKey, peers: &Peers) -> bool {
-        *key != peers.own_key && !peers.find_state(key).is_some_and(|state| self.matches_own_state(state, peers))
+        *key != peers.own_key && !peers.find_state(key).is_some_and(|state| self.matches_own_state(state))
     }
 
     /// Returns the own stage if the announcement is due, and no pass is running.
@@ -150,16 +156,26 @@ impl Announcer {
         if !should_send(&|state| state.tips_tag == own.tips_tag) {
             announcement.tips.clear();
         }
-        if !should_send(&|state| peers.signing.is_some_and(|plan| plan.get_signatures().contains_key(&state.key))) {
+        let has_agreement = |state: &VoterState| {
+            let is_same_cut = |(hash, _): (Hash, _)| peers.signing.is_some_and(|plan| plan.cut_hash == hash);
+            state.is_waiting_to_sign && state.endorsement.is_some_and(is_same_cut)
+                || peers.signing.is_some_and(|plan| plan.get_signatures().contains_key(&state.key))
+        };
+        let voter_count = MAX_FULL_RATE_VOTER_COUNT.max(keys.len() as u32);
+        if !should_send(&has_agreement)
+            || recipient.is_none() && !rng.random_ratio(MAX_FULL_RATE_VOTER_COUNT, voter_count)
+        {
             announcement.agreement = None;
         }
+        if recipient.is_some() || own.endorsement.is_some() {
+            let is_missing = |key: &&PublicKey| Some(**key) != recipient && self.is_voter_missing(key, peers);
+            announcement.missing_voter =
+                Vec::from_iter(keys.iter().filter(is_missing)).choose(rng).map(|&key| key.into());
+        }
         if let Some(recipient) = recipient {
-            let missing =
-                Vec::from_iter(keys.iter().filter(|&key| *key != recipient && self.is_voter_missing(key, peers)));
-            announcement.missing_voter = missing.choose(rng).map(|&key| key.into());
             let requested = self.missing_voters.remove(&recipient).and_then(|voter| self.signed_states.get(&voter));
             announcement.forwarded =
-                requested.filter(|(state, _)| state.resume.is_some() || self.matches_own_state(state, peers)).cloned();
+                requested.filter(|(state, _)| state.resume.is_some() || self.matches_own_state(state)).cloned();
         }
         Some(announcement)
     }
