@@ -179,20 +179,19 @@ fn count_churn(seed: u64) -> (u32, u32, Duration) {
         let overdue_count = leavers.filter(|&(_, time_us)| time_us + HANDOVER_DURATION_US < record.time_us).count();
         assert!(member_count + overdue_count as i32 <= 12, "{overdue_count} leaves are overdue at {record:?}");
     }
-    assert!((25..55).contains(&change_count), "expected about 40 joins and departures, found {change_count}");
-    assert!((30..66).contains(&sleep_count), "expected about 48 sleeps, found {sleep_count}");
     (change_count, sleep_count, leave_durations.values().sum::<Duration>() / leave_durations.len() as u32)
 }
 
-/// One run's counts have a standard deviation of 16%, and any change of the protocol draws them again.
+/// One run's counts have a standard deviation of 16%, and any change of the protocol draws them again. The bounds on the mean
+/// of eight runs are 3.5 of its standard deviations.
 #[test]
 fn churn_keeps_its_rates_and_the_size_of_the_group() {
-    let counts = [1, 2, 3, 4].map(count_churn);
-    let change_count = counts.iter().map(|count| count.0).sum::<u32>() / 4;
-    let sleep_count = counts.iter().map(|count| count.1).sum::<u32>() / 4;
-    assert!((30..50).contains(&change_count), "expected about 40 joins and departures per run, found {change_count}");
-    assert!((36..60).contains(&sleep_count), "expected about 48 sleeps per run, found {sleep_count}");
-    let leave_duration = counts.iter().map(|count| count.2).sum::<Duration>() / 4;
+    let counts = [1, 2, 3, 4, 5, 6, 7, 8].map(count_churn);
+    let change_count = counts.iter().map(|count| count.0).sum::<u32>() / 8;
+    let sleep_count = counts.iter().map(|count| count.1).sum::<u32>() / 8;
+    assert!((32..48).contains(&change_count), "expected about 40 joins and departures per run, found {counts:?}");
+    assert!((39..57).contains(&sleep_count), "expected about 48 sleeps per run, found {counts:?}");
+    let leave_duration = counts.iter().map(|count| count.2).sum::<Duration>() / 8;
     assert!(leave_duration < Duration::from_secs(8), "expected a mean leave of about 6.4 s, found {leave_duration:?}");
 }
 
