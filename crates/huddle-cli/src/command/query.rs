@@ -55,7 +55,7 @@ pub async fn show_status(context: &Context) -> Result<()> {
     let mut lines = vec![format_table(&[], rows.map(|(label, value)| [label.to_owned(), value]))];
     lines.extend(describe_wait_reason(&status));
     lines.extend(status.withdrawn_request.as_ref().map(format_code).map(|command| {
-        format!("The restored backup had a pending {command}, which is withdrawn. Run `huddle {command}` if it still applies.")
+        format!("A pending {command} is withdrawn, because a later store of this key may have reversed it. Run `huddle {command}` if it still applies.")
     }));
     context.output.print_value(&status, append_copy_notice(&lines.join("\n"), &status))
 }

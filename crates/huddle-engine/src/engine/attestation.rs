@@ -22,6 +22,8 @@ use crate::message::{Beacon, Message};
 
 /// Has a row only in a store that was restored or has replaced a lost one.
 const REQUEST_ORIGIN: Table<(), RequestOrigin> = Table::new("engine.request_origin");
+/// Has a row from when another store's join ends an unfinished leave until the client's next join or leave.
+const SUPERSEDED_LEAVE: Table<(), ()> = Table::new("engine.superseded_leave");
 
 /// The interval between queries doubles from the first to the second.
 const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
@@ -173,10 +175,25 @@ impl Engine {
         self.replace_request_origin(end_nonce.map(|end_nonce| RequestOrigin::Backup { end_nonce, last_request }));
     }
 
+    fn has_superseded_leave(&self) -> bool {
+        matches!(self.store.get_row(&SUPERSEDED_LEAVE, &()), Ok(Some(())))
+    }
+
+    pub(super) fn set_superseded_leave(&mut self, is_superseded: bool) {
+        match (self.has_superseded_leave(), is_superseded) {
+            (false, true) => self.store.put_row(&SUPERSEDED_LEAVE, &(), &()),
+            (true, false) => self.store.delete_row(&SUPERSEDED_LEAVE, &()),
+            _ => {}
+        }
+    }
+
     /// Returns [`crate::Status::withdrawn_request`].
     pub(super) fn find_withdrawn_request(&self) -> Option<MembershipRequest> {
-        let RequestOrigin::Backup { last_request, .. } = self.get_request_origin()? else { return None };
-        let is_open = self.find_own_account_state()?.is_open();
+        let last_request = match self.get_request_origin() {
+            Some(RequestOrigin::Backup { last_request: Some(request), .. }) => Some(request),
+            _ => self.has_superseded_leave().then_some(MembershipRequest::Leave),
+        };
+        let is_open = last_request.and_then(|_| self.find_own_account_state())?.is_open();
         last_request.filter(|request| match request {
             MembershipRequest::Join => self.local.join.is_none() && !is_open,
             MembershipRequest::Leave => !self.local.is_leaving && is_open,

@@ -203,6 +203,7 @@ impl Engine {
         let (previous, previous_origin) = (self.local.clone(), self.replace_request_origin(origin));
         (self.local.join, self.local.is_leaving) = (join, is_leaving);
         self.save_local_state();
+        self.set_superseded_leave(false);
         self.signer.record_membership_request();
         self.sync_for_client(|engine| {
             (engine.local.join, engine.local.is_leaving) = (previous.join, previous.is_leaving);
@@ -480,6 +481,10 @@ impl Engine {
             self.set_deadline(self.report.sync_at);
         }
         if self.lifecycle.was_closed && self.get_own_account().is_some_and(|account| account.is_open()) {
+            // The `Leave` in the log may be that store's, and older than this store's request.
+            if self.local.is_leaving && !self.is_leaving_after_restore() && self.lifecycle.phase != Phase::Left {
+                self.set_superseded_leave(true);
+            }
             self.local.is_leaving = self.is_leaving_after_restore();
             self.save_local_state();
             self.restart_lifecycle();

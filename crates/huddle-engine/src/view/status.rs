@@ -140,7 +140,7 @@ pub struct Status {
     /// Whether the device has no network, so that it can reach no other device. The node sets it, not the engine.
     #[serde(default)]
     pub is_offline: bool,
-    /// A request that was pending in the backup from which this store was restored, and that the account does not reflect.
+    /// A request that was pending in a restored backup or on a replaced device, and that the account does not reflect.
     /// The node has withdrawn it, because a later store may have completed and reversed it. The next join or leave clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn_request: Option<MembershipRequest>,

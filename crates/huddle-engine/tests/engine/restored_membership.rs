@@ -289,6 +289,35 @@ fn backup_without_a_ledger_reports_the_request_that_it_withdraws_and_executes_a_
     }
 }
 
+/// Bug 876: the old device takes the other device's equal `Leave` for its own.
+#[test]
+fn old_device_reports_a_leave_that_the_rejoin_of_its_replacement_supersedes() {
+    let mut scenario = Scenario::with_member();
+    scenario.complete_payment("earlier");
+    let old_disk = scenario.network.replace_device(MEMBER, scenario.create_backup().into());
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.wait_until(|scenario| {
+        let members = scenario.network.devices[NEIGHBOR].engine.list_members();
+        members.iter().any(|member| member.state == MemberState::Left)
+    });
+    scenario.topology = Topology::NeighborIsolated;
+    scenario.wait_for_phase(Phase::Left);
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.network.replace_device(MEMBER, old_disk);
+    scenario.request_leave();
+    scenario.run_with_neighbor(5);
+    scenario.topology = Topology::Connected;
+    scenario.wait_for_phase(Phase::Voting);
+    assert_eq!(scenario.get_withdrawn_request(), Some(MembershipRequest::Leave));
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+    assert_eq!(scenario.get_withdrawn_request(), None);
+}
+
 #[test]
 fn backup_that_can_date_the_history_executes_its_leave() {
     let mut scenario = Scenario::with_member();
