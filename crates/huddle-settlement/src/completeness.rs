@@ -72,7 +72,7 @@ impl Settlement {
         });
         (self.withheld_groups.iter().map(IncompleteReason::WithheldGroup))
             .chain(self.missing_vendors.iter().map(IncompleteReason::MissingVendor))
-            .chain(self.stale_sources.iter().filter(|source| !source.is_archive).map(IncompleteReason::Stale))
+            .chain(self.stale_sources.iter().map(IncompleteReason::Stale))
             .chain(repeated.map(|(key, replacements)| IncompleteReason::RepeatedReplacement(key, replacements)))
             .chain(held.flatten())
             .collect()

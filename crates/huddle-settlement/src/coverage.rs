@@ -24,9 +24,6 @@ pub struct StaleSource {
     pub name: Name,
     /// The time of a stall's last known block, or of the export of a vendor's last statement.
     pub known_until_ms: TimestampMs,
-    /// Whether the source is a stall before version 5 with a statement from its staff. An archive cannot be closed, so
-    /// without [`Terms::ended_at_ms`] that statement completes a settlement, whose leftovers stay provisional.
-    pub is_archive: bool,
 }
 
 /// What a [`StaleSource`] is.
@@ -59,7 +56,7 @@ pub struct VendorStatement {
     pub exported_at_ms: TimestampMs,
 }
 
-pub(crate) fn is_old_staff_file(statement: &VerifiedStatement) -> bool {
+fn is_old_staff_file(statement: &VerifiedStatement) -> bool {
     !statement.genesis().is_v5() && !statement.is_customer_file()
 }
 
@@ -145,7 +142,6 @@ impl Coverage<'_> {
                 id: SourceId::Vendor(vendor.key),
                 name: vendor.name.clone(),
                 known_until_ms: exported_at_ms,
-                is_archive: false,
             }));
         }
     }

@@ -126,7 +126,6 @@ fn settle_groups(
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls(&settlement.vendor_statements);
     let mut selected = Vec::new();
     for (group, copies) in copies_by_group {
-        let is_archive = terms.ended_at_ms.is_none() && copies.iter().any(coverage::is_old_staff_file);
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
         let name = selection.statement.genesis().name.clone();
         // What an unregistered group gave back is not reserved either.
@@ -141,7 +140,6 @@ fn settle_groups(
                     id: SourceId::Stall(group),
                     name: name.clone(),
                     known_until_ms,
-                    is_archive,
                 }));
             } else {
                 selection.withhold_unregistered();

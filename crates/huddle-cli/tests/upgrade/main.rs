@@ -60,12 +60,24 @@ impl Fixture {
             .await;
         let issuer = self.read_text("market/issuer.txt");
         let lists = "--tickets market/tickets.csv --vendors market/vendors.csv --decisions decisions.csv";
-        self.run_json(&format!("settle market/statements --issuer {issuer} {lists}")).await
+        self.settle_archives(&format!("settle market/statements --issuer {issuer} {lists}")).await
     }
 
     async fn settle_statements(&self) -> Value {
         let issuer = self.read_text("issuer.txt");
-        self.run_json(&format!("settle statements --issuer {issuer} --tickets tickets.csv --stalls stalls.csv")).await
+        let line = format!("settle statements --issuer {issuer} --tickets tickets.csv --stalls stalls.csv");
+        self.settle_archives(&line).await
+    }
+
+    /// Runs the `settle` command `line`. Each fixture has an unclosed archive, whose statement may lack sales (bug 911),
+    /// so the exit status must be 3 until `--lost-stall` names each, and the payouts must not depend on that.
+    async fn settle_archives(&self, line: &str) -> Value {
+        let incomplete = self.run_command(&format!("{line} --json")).await.expect_json(3);
+        let sources = incomplete["stale_sources"].as_array().unwrap().iter();
+        let options = Vec::from_iter(sources.map(|each| format!("--lost-stall {}", each["stall"].as_str().unwrap())));
+        let complete = self.run_json(&format!("{line} {}", options.join(" "))).await;
+        assert_eq!(complete["currencies"], incomplete["currencies"]);
+        complete
     }
 
     async fn save_statement(&self, phone: &Phone) {

@@ -124,15 +124,17 @@ fn stall_that_the_ledger_lists_is_expected_from_a_customers_file() {
     assert_eq!(list_absent_stalls(&settle_files(&[&file], &create_terms())), [*other.ledger.group()]);
 }
 
+/// Bug 911.
 #[test]
-fn open_statement_of_an_archives_staff_is_named_and_completes_only_a_provisional_settlement() {
+fn open_statement_of_an_archives_staff_completes_a_settlement_only_as_a_lost_stall() {
     let mut stall = open_stall_with_rules(0, (GroupVersion::V4, false));
     let ([customer_file, _], group) = (export_early_files(&mut stall), *stall.ledger.group());
     let file = export_statement(&mut stall, FOUNDER);
     let settlement = settle_files(&[&file], &create_vendor_terms());
-    assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), (true, false));
+    assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), (false, false));
     assert_eq!(list_stale_ids(&settlement), [SourceId::Stall(group)]);
     assert_eq!(compute_leftover(&[&file], &create_vendor_terms()), Ok((10, vec![SourceId::Stall(group)])));
+    assert!(settle_files(&[&file], &Terms { lost_groups: [group].into(), ..create_vendor_terms() }).is_complete());
     assert!(!settle_files(&[&file], &Terms { ended_at_ms: Some(0), ..create_vendor_terms() }).is_complete());
     assert!(!settle_files(&[&customer_file], &create_terms()).is_complete());
 }

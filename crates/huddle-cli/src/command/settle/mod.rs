@@ -247,10 +247,8 @@ impl Report {
             _ => reason.to_string(),
         });
         let blocked = currencies.iter().filter_map(|book| book.sum_held_tickets(|hold| hold == TicketHold::Blocked));
-        let archives = self.settlement.stale_sources.iter().filter(|source| source.is_archive);
         let notices = (blocked.map(|tickets| format!("BLOCKED by your decision, with no replacement: {tickets}")))
-            .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall))
-            .chain(archives.map(describe_stale_source));
+            .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall));
         sections.extend(refusals.chain(reasons).chain(notices).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
