@@ -49,6 +49,10 @@ pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Opti
     let (device, invite) = (world.users[user].device, world.groups[group].invite.clone()?);
     world.groups[group].members.insert(user);
     world.history.intents.remove(&(user, group));
+    if new_invite.is_none() {
+        // This user may take the invite of another, whose join the group then refuses without an entry.
+        world.history.intents.retain(|&(_, each), &mut (intent, _)| each != group || intent != Intent::Join);
+    }
     let arguments =
         format!("{} with {} invite", world.format_group(group), if new_invite.is_some() { "a new" } else { "an old" });
     world.call_node(device, "join", arguments, |node| node.join_group(&invite, &format!("user{user}")))?.ok()?;

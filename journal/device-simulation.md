@@ -1,0 +1,45 @@
+# Simulating whole devices
+
+## Problem
+
+The campaign drives engines. It never ran `huddle-node`, a purchase, a ticket file, a deletion or a move, and the worst bugs of release 0.4
+were there. Each was found on real processes, by a tester that had guessed its sequence.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What runs | The product's `Device`, behind `Node` and `Group`. An `Environment` supplies clocks, seeds, the timer and workers. | A model of the node in the simulator, which is how the campaign missed these bugs. Moving the clients' calls from `Node` to `Device` would have needed a delegating method for each, or a changed API. |
+| Blocking calls | `Environment::block_on` runs the scheduler until the future is complete. | An executor of concurrent calls. Calls return once a request is stored, so requests overlap anyway. Races between threads are not covered. |
+| Disk | Real files on a tmpfs. | A file system trait, which every file of the node would have had to use while the device store was being rewritten. |
+| Crashes | An observer runs at each sync. At the chosen one it copies both directories and mutes the device, which runs on until its call returns. It then restarts from the copy. | Unwinding from the sync: destructors finish commits. Interposing `fsync` needs `unsafe`. |
+| Truth | What any client was shown. | Reading the ledger, which would trust the code under test. |
+
+None of the rejected options was built. The first 200 seeds cost 0.22 s of CPU time each in the dev profile, so neither a caching verifier nor an in-memory disk was needed.
+
+## What it found
+
+The first 3,000 seeds ran before most fixes of version 5, and 111 failed.
+
+| Seeds | Violation | Bug |
+| --- | --- | --- |
+| 67 | `settle` paid a vendor less than its sales, with exit status 0 | The class of 285 and 803. They were not traced one by one, and included stalls that no file could name, which are now exempt. |
+| 24 | An id read `failed`, and was applied | 134 and 717, which this oracle does not tell apart |
+| 7 | A leave or join had no effect | One such seed was traced, to 151. |
+| 17 | A group did not converge | Not traced at that commit. Later seeds showed deletions of needed copies and votes (722, 873). |
+| 3 | An id paid at two stalls | 871, new |
+
+It did not find 103, whose fix landed before the fault for old devices did, nor 153, 730, 801, 802 or 804, for which the workload or the check came later or is absent.
+The new bugs are 870 to 878 in [bugs/](bugs). Most of them took thousands of seeds.
+
+## Wrong guesses
+
+- **Random steps suffice.** Two seeded bugs escaped 300 seeds, because an id was seldom repeated right after a wipe. A store loss and an armed crash now choose a short plan for the same user.
+- **A device always says that its group is lost.** One that cannot sync says nothing. The oracle now also counts the lost stores against the documented bound.
+  About one group in seven ends as stopped, and is checked for safety only.
+- **Every report is the product's.** The oracle was wrong about a withdrawn id that a deleted store had paid, a founder that deletes an empty group,
+  an invite that another simulated user had taken, and a leave that ends as `join_withdrawn`.
+
+## Not covered
+
+Full disks, lost unsynced writes, dishonest users, blocked or replaced tickets, splits and payment requests, groups of older versions, and more than four voters.
