@@ -120,7 +120,7 @@ def double_refund(model: Model) -> None:
 
 def pay_both_attempts(model: Model) -> None:
     first, second = [submission for submission in model.submissions if submission.get_calls("applied")][:2]
-    overlap = model.get_answers("overlap")[0]
+    overlap = model.get_answers("overlap")[-1]
     overlap.request["next_id"], overlap.response = second.id, {"id": first.id, "state": "pending"}
 
 

@@ -68,4 +68,10 @@ pub(crate) enum Outcome {
         unix_time_ms: u64,
         log_length: u64,
     },
+    /// Final by a `Void`, after this store withdrew it at that time and log length.
+    Voided {
+        request: Request,
+        unix_time_ms: u64,
+        log_length: u64,
+    },
 }

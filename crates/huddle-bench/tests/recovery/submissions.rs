@@ -158,7 +158,7 @@ fn a_payee_that_joined_while_the_payer_was_out_of_range_is_paid() {
 }
 
 #[test]
-fn an_accepted_transfer_fails_for_its_unknown_payee_only_after_a_later_block() {
+fn an_accepted_transfer_is_rejected_for_its_unknown_payee_only_after_a_later_block() {
     let mut group = TestGroup::form(4, 0.0, 1);
     group.run_for(60.0);
     group.start_fault(FaultKind::Kill, 0.01, [1]);
@@ -166,7 +166,7 @@ fn an_accepted_transfer_fails_for_its_unknown_payee_only_after_a_later_block() {
     let request = Request::Transfer { payee: PublicKey([7; 32]), amount: 1, reference: String::new() };
     let submit = |engine: &mut Engine, now| engine.submit(now, "unknown".parse().unwrap(), request);
     group.0.backend.call_engine(NodeId(1), submit).unwrap().unwrap();
-    group.wait_until(20.0, |group| group.get_submission_state(1, "unknown") == SubmissionState::Failed);
+    group.wait_until(20.0, |group| group.get_submission_state(1, "unknown") == SubmissionState::Rejected);
     group.run_for(2.0);
     assert!(group.get_status(0).height > height);
 }

@@ -180,7 +180,7 @@ impl Engine {
     pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
         let mut views = Vec::new();
         for (id, outcome) in self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)? {
-            if !matches!(outcome, Outcome::Final { .. }) {
+            if !matches!(outcome, Outcome::Final { .. } | Outcome::Voided { .. }) {
                 views.extend(
                     self.find_submission(&id.try_into()?)?.filter(|view| view.state == SubmissionState::Failed),
                 );
@@ -238,7 +238,7 @@ impl Engine {
                 },
             }))
         };
-        let request = match self.store.get_row(&OUTCOMES, &id.to_string())? {
+        let (request, failed_at_ms, failed_at_log_length) = match self.store.get_row(&OUTCOMES, &id.to_string())? {
             Some(Outcome::Failed { request, reason }) => {
                 return build_failed_view(to_client(request), reason, None, None);
             }
@@ -248,15 +248,23 @@ impl Engine {
             Some(Outcome::FailedAtLength { request, reason, unix_time_ms, log_length }) => {
                 return build_failed_view(to_client(request), reason, Some(unix_time_ms), Some(log_length));
             }
-            Some(Outcome::Final { request }) => Some(request),
-            None => None,
+            Some(Outcome::Voided { request, unix_time_ms, log_length }) => {
+                (Some(request), Some(unix_time_ms), Some(log_length))
+            }
+            Some(Outcome::Final { request }) => (Some(request), None, None),
+            None => (None, None, None),
         };
         let Some(position) = self.store.find_labeled_position(id.as_str())? else { return Ok(None) };
         let record = self.store.get_record(position)?;
         let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
         let request = request.or(self.restate_request(&entry.operation)?);
         let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
-        Ok(Some(to_final_view(client, position, entry)))
+        let view = to_final_view(client, position, entry);
+        Ok(Some(if view.position.is_some() {
+            SubmissionView { failed_at_ms, failed_at_log_length, ..view }
+        } else {
+            view
+        }))
     }
 
     pub(super) fn check_not_halted(&self) -> Result<()> {
@@ -356,8 +364,17 @@ impl Engine {
         position: Position,
         entry: &EntryRecord,
     ) -> StoreResult<SubmissionView> {
-        if !matches!(client.request, Request::Transfer { .. }) || matches!(entry.operation, Operation::Void { .. }) {
-            self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request: client.request.clone() });
+        let (is_void, request) = (matches!(entry.operation, Operation::Void { .. }), client.request.clone());
+        let withdrawal = self.outbox.get_withdrawals().find_resolved(&client.id).filter(|_| is_void);
+        let withdrawn_at = withdrawal.map(|withdrawal| (withdrawal.unix_time_ms, withdrawal.log_length));
+        if let Some((unix_time_ms, log_length)) = withdrawn_at {
+            self.store.put_row(
+                &OUTCOMES,
+                &client.id.to_string(),
+                &Outcome::Voided { request, unix_time_ms, log_length },
+            );
+        } else if is_void || !matches!(request, Request::Transfer { .. }) {
+            self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request });
         }
         self.store.put_label(position, client.id.as_str())?;
         // A repetition that gets its result at once was never pending.
@@ -365,7 +382,8 @@ impl Engine {
         if client.request.is_purchase() && entry.rejection.is_none() && was_pending {
             self.outbox.refuse_second_attempts(&client.request);
         }
-        Ok(client.into_final_view(position, entry))
+        let (failed_at_ms, failed_at_log_length) = withdrawn_at.unzip();
+        Ok(SubmissionView { failed_at_ms, failed_at_log_length, ..client.into_final_view(position, entry) })
     }
 
     /// Processes a final `record` that involves this account.

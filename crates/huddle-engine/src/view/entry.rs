@@ -207,7 +207,7 @@ pub struct SubmissionView {
     pub position: Option<u64>,
     /// Stable code of the reason for a rejection, failure or withdrawal.
     pub reason: Option<String>,
-    /// This device's wall-clock time when the submission failed or was withdrawn.
+    /// This device's wall-clock time when the submission failed or was withdrawn. It stays once a `Void` has rejected it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_at_ms: Option<u64>,
     /// The length of this node's log at that time. It orders the failure among the entries, whose times are from other clocks.

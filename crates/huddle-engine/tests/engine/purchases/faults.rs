@@ -327,7 +327,8 @@ fn verdicts_and_tickets_agree_with_the_log_under_random_faults() {
             let views = ids.iter().filter_map(|id| engine.get_submission(&id.parse().unwrap()).ok());
             for view in views.filter(|view| view.state != SubmissionState::Pending) {
                 failed_ids.extend((view.state == SubmissionState::Rejected).then(|| view.id.to_string()));
-                assert_eq!(*results.entry(view.id.clone()).or_insert(view.clone()), view, "seed={seed} step={step}");
+                let result = (view.state, view.position, view.reason);
+                assert_eq!(*results.entry(view.id).or_insert(result.clone()), result, "seed={seed} step={step}");
             }
             let withdrawn_ids =
                 engine.list_withdrawn_submissions().unwrap().into_iter().map(|view| view.id.to_string());

@@ -63,6 +63,7 @@ fn withdrawn_purchase_is_voided_with_the_next_purchase_or_the_leave() {
     for (is_first_visit, is_leaving) in [(true, false), (false, false), (false, true)] {
         let mut stall = if is_first_visit { open_stall() } else { open_visited_stall() };
         stall.withdraw_purchase("unheard");
+        let withdrawn = stall.get_submission("unheard");
         if is_leaving {
             stall.network.devices[1].engine.leave(stall.network.now).unwrap();
         } else {
@@ -72,6 +73,10 @@ fn withdrawn_purchase_is_voided_with_the_next_purchase_or_the_leave() {
         stall.network.wait_until(1, |engine| !engine.get_submission(&"unheard".parse().unwrap()).unwrap().is_withdrawn);
         let view = stall.get_submission("unheard");
         assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Rejected, Some("lapsed")));
+        assert_eq!(
+            (view.failed_at_ms, view.failed_at_log_length),
+            (withdrawn.failed_at_ms, withdrawn.failed_at_log_length)
+        );
         stall.network.run_for(Duration::from_secs(30));
         assert_eq!(Vec::from_iter(stall.list_voids().iter().map(|entry| Some(entry.position))), [view.position]);
         stall.restart_customer();
@@ -87,7 +92,7 @@ fn voided_id_keeps_its_result_on_a_device_with_only_the_key() {
     stall.withdraw_purchase("unheard");
     stall.complete_purchase("next", 200);
     assert_eq!(stall.wait_for_final_result("unheard"), "Rejected: lapsed");
-    let view = stall.get_submission("unheard");
+    let view = SubmissionView { failed_at_ms: None, failed_at_log_length: None, ..stall.get_submission("unheard") };
     stall.move_key();
     stall.try_purchase("unheard", 700).unwrap();
     stall.wait_for_final_result("unheard");
