@@ -91,3 +91,14 @@ Their groups are [archives](../archives.md), and order nothing: `version_2_backu
 - **Tests.** The three expected failures above pass, and `no_two_sets_of_devices_vouch_without_a_confirmation` states the invariant. The tests that compared bytes are deleted.
 - **Cost.** One command after a move without `retire-device` in a group of two, also if the other phone has been running.
 - **Limit.** A false confirmation, or a copy of the state directory, can still reverse payments.
+
+## Verdict
+
+**The fifth fix holds, except after interrupted retirements,** according to the design referee, a model, who read the signer, the negotiation and theorem 4.
+
+- **Counterexample.** A retirement wrote its mark to the store before the counter gave up the id. After a crash between the two, a copy of the store had weight 1 and the device's latest backup had weight 2.
+  With that on both devices of two voters, each old device renewed with the other's new one, unasked. On real processes, with the counter files written back in place of the crashes, two payments became final at one position.
+  It needs two such crashes at any group size. The model check counted a retirement only once both writes had ended. The repair is to commit the counter first, and the mark in a second commit.
+- **No other sequence was found** with moves, wipes, restores, old devices, two stores on one device, pending rosters or superseded cuts.
+- **Dropping the tie-break is right.** With it, one truthful confirmation and one unasked renewal reverse a payment.
+- A confirmation states that other members' former devices never run again, which its user cannot enforce. With three or more voters, an honest answer can still end in a reversal.

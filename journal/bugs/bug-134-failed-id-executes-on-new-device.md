@@ -7,3 +7,8 @@
   request is withdrawn and still `pending`, so no answer is contradicted if another device then executes the id.
 - **Wrong guess.** This file said that such a request would stay pending without end, and that this ruled out a fix. It may, but it holds and blocks nothing.
 - **Tests.** `rejected_id_keeps_its_result_after_a_move_of_only_the_key` and `voided_id_keeps_its_result_on_a_device_with_only_the_key`.
+
+## Verdict
+
+**The remainder is a limit,** according to the design referee, a model. A withdrawal out of range sends nothing, so a device with only the key has the same input as for a new id, which must execute.
+No result is contradicted. A user who took "Not sent" as final and paid cash still pays twice by repeating that id there.

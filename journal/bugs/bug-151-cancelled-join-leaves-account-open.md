@@ -9,3 +9,8 @@
   device opened. No call can close an account out of range, and waiting for the group would keep a newcomer from cancelling a join to a group that is gone.
 - **Cost.** A program that cancels a join and waits for `left` must also accept the new phase.
 - **Test.** `leave_on_a_device_with_only_the_key_does_not_report_the_open_account_as_left`.
+
+## Verdict
+
+**The remainder is a limit,** according to the design referee, a model. Only an ordered entry closes an account. A deferred `Leave` would be safe if it applied only to an account with no entry since the call,
+but a device that has never heard the group has neither a nonce nor a clock reading to state that.

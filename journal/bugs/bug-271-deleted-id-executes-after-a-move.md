@@ -35,3 +35,8 @@ It would pass the test above, by refusing every new id too, for as long as that 
 It also needs the marker whose three wrong cases [bug 717](bug-717-paid-id-lapses-with-imported-key.md) lists. It was not built.
 
 The node does refuse whenever it has a record of the doubt: an id in its index, or a known group whose history is incomplete (bug 890).
+
+## Verdict
+
+**The argument holds,** according to the design referee, a model. It also covers ids that were lost before the upgrade. The narrow refusal leaves the same error on the device that generated the key.
+An id that embeds its group would be safe, but that is the `--group` mitigation in another form.

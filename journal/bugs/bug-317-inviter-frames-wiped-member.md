@@ -38,3 +38,11 @@ branch would need the same treatment. These options were worked through:
 | Ask a user whose key is older than the device | A returning member's true answer is the same in a real recovery, and the branch can replay its first `Join`. |
 | Accept only ids that equal the store's random value modulo `2^k` | Works with odds of `2^-k`. With 32-bit ids, `k = 16` leaves about 130,000 admissions, which a third of 80 voters use up in 14 hours. Ids grow from 1 byte to 3 to 5. |
 | Sign each event together with the entry that admitted its voter id | The two events would no longer conflict. It changes what events and fork proofs sign, which needs a new format version. |
+
+## Verdict
+
+**The argument holds for the present format only,** according to the design referee, a model. The bug is open for the cost of a format change, and is not impossible to fix.
+
+- Step 2 omits that a device knows whether it generated its key, so it could refuse only with an imported one. That is no fix either: as in [bug 271](bug-271-deleted-id-executes-after-a-move.md), a copy of the key can vote
+  first, and the generating device is then the one that is framed.
+- A counter protects only the ids up to its own device's last one. If the key has voted on another device since, the founder's branch can assign that later id to the old device after a wipe.

@@ -27,3 +27,11 @@ The tester of the CSV fixes, a model, found two more.
 
 `--encoding gbk` now prevails over valid UTF-8 (`multibyte_encoding_prevails_over_valid_utf8`). Without the option, both open cases have
 [the bytes of a correct file](../order-files.md#what-no-rule-can-close), so they are limits. Their expected-failure tests stay.
+
+## Verdict
+
+**The limit holds for GBK, and not for Windows-1257,** according to the design referee, a model.
+
+- A GBK file that is valid UTF-8 has the bytes of the most common correct input. Refusing it would refuse all UTF-8 beyond ASCII that has no byte order mark.
+- `ė` has a safe refusal, which vendor names already get. It also has a fix that refuses nothing: an order's text is only copied, so the output could keep the input's bytes and code page.
+  The case is open because the output is always UTF-8 and `Zoë` must be accepted.

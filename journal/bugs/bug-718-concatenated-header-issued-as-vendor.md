@@ -17,3 +17,9 @@ Without a line break between the files, a second file with no header or another 
 
 A row with a byte order mark is refused, whatever follows it. Without that mark the bytes equal those of a list with one longer name, which
 [only `--expected-count` can tell apart](../order-files.md#what-no-rule-can-close). Test: `vendor_files_that_are_joined_without_a_line_break_are_refused`.
+
+## Verdict
+
+**The equal bytes hold, and the remedy does not always,** according to the design referee, a model. If the second file has a header and no byte order mark, the join removes no row.
+The lines `name`, `Pizza`, `Tacos` followed directly by `name`, `Beer` issued `Tacosname` with `--expected-count 3`. Refusing a name that ends in the column's title would close that case for equal headers,
+at the cost of names such as `Nickname`. With another header no rule can.

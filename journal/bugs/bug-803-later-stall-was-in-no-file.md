@@ -13,3 +13,11 @@ must give the same status. The first run is the documented flow, whose amounts a
 every such settlement. Only a further input separates them: the end of the event, or any file of the second stall.
 
 `stall_that_was_opened_after_the_last_export_makes_a_settlement_incomplete_by_default` is expected to fail.
+
+## Verdict
+
+**The argument holds only in part,** according to the design referee, a model.
+
+- Without `--ended-at` the inputs are equal. But requiring that option is a safe refusal, which every operator can satisfy. Status 0 with provisional leftovers is a choice for existing scripts.
+- **`--ended-at` does not separate the runs if the second stall ran on another device.** The first device saves its statement again after the event, and has never heard of that stall. On real processes
+  `settle` then exited with 0 and called the leftovers final, including the 70.00. No file differs, so only the vendor can tell. `final` assumes a statement from every device that has held the vendor's identity.
