@@ -386,7 +386,9 @@ impl Engine {
     }
 
     fn send_gossip_frames(&mut self) {
-        if self.lifecycle.handover.is_gossip_stopped(self.now) || self.dormancy.is_dormant() {
+        // A renewal that needs a leaver's key also needs it to exchange the events of the cut.
+        let is_finished = self.lifecycle.handover.is_gossip_stopped(self.now) && !self.has_lost_voter_id();
+        if is_finished || self.dormancy.is_dormant() {
             return;
         }
         while let Some(frame) = self.gossip.poll_frame(self.now, |class| self.link.get_grant_time(class)) {
