@@ -31,6 +31,8 @@ the safety argument no longer uses the ballots.
 
 - The first version kept the flag "the counter is another store's" in memory. A crash between the two writes of a signature would then have released it while the original store stayed
   intact. The flag is in the store's row now, and a restarted signer records its vouch again.
+- `retire-device` first wrote the mark and the counter in one commit, store first. A referee, a model, crashed both phones of a kitty between the writes, and two renewals completed
+  unasked. The mark has its own commit now. The model check had missed it, because it counted a retirement when the call returned, and a store can be copied before that.
 - A lost store now signs and completes in one step. A lost leaver then turned its radio off with the only full set of signatures (bug 830).
 - The lost voter completes first, so a test that wipes the other voter at that moment finds a counter that has vouched and holds no new id. That asks for a confirmation. Recording the
   new id with the signature would be unsound: another cut can give that id to another device.

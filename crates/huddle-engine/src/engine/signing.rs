@@ -263,11 +263,17 @@ impl Engine {
         if self.is_only_renewal_voter() || self.ledger.is_closed() {
             return Ok(());
         }
-        self.signer.retire_store(&list_voter_ids(self.ledger.iter_renewal_voters(), &self.key));
+        let voters = list_voter_ids(self.ledger.iter_renewal_voters(), &self.key);
+        let is_unused = self.signer.retire_store(&voters);
         self.apply_roster();
         self.halt("device_retired", "this device was retired; continue on the new one".to_owned());
         self.update_phase();
-        self.sync_for_client(|_| ())
+        self.sync_for_client(|_| ())?;
+        if is_unused {
+            self.signer.mark_retired(voters);
+            self.sync_for_client(|_| ())?;
+        }
+        Ok(())
     }
 
     /// Records that the checkpoint which is about to replace the ledger has executed exactly the outbox's entries below

@@ -175,9 +175,7 @@ impl Signer {
         unverified: Option<Generation>,
         watermark: Watermark,
     ) -> Opening {
-        // The commit of a retirement may have reached only the store.
-        let held_voter = watermark.held_voter.filter(|voter| !self.retired_voters.contains(voter));
-        self.watermark = Watermark { held_voter, ..watermark };
+        self.watermark = watermark;
         let own = unverified.filter(|generation| [self.generation, self.previous_generation].contains(generation));
         self.is_counter_foreign &= own.is_some();
         match own.map(|generation| CounterMark { generation, redo_from: None }).or(mark) {
@@ -421,13 +419,19 @@ impl Signer {
         self.watermark.held_voter = None;
     }
 
-    /// Gives up every id and the claim to vouch, because another device takes over the key's ids `voters`.
-    pub fn retire_store(&mut self, voters: &[VoterId]) {
-        if self.get_claim(voters) == Claim::Unused && self.get_signed_agreement().is_none() {
-            self.retired_voters = voters.to_vec();
-        }
+    /// Gives up every id and the claim to vouch, because another device takes over the key's ids `voters`. Returns whether
+    /// the claim was unused. The caller may then [mark the store](Self::mark_retired), once this step is durable.
+    pub fn retire_store(&mut self, voters: &[VoterId]) -> bool {
+        let is_unused = self.get_claim(voters) == Claim::Unused && self.get_signed_agreement().is_none();
         self.abandon_counter();
         self.is_replaced = true;
+        is_unused
+    }
+
+    /// Lets every copy of this store state that no device vouches under `voters`. The store can be copied as soon as it
+    /// is written, so the counter must already lack the claim.
+    pub fn mark_retired(&mut self, voters: Vec<VoterId>) {
+        (self.retired_voters, self.change) = (voters, Change::State);
     }
 
     /// Returns whether the next commit has to write the counter. Until then, nothing that this state covers is sent.

@@ -32,7 +32,9 @@ enum Output {
     Checkpoints(VoterId, u8),
     /// An announcement of [`Claim::Vouched`] under this id, by any store.
     Vouch(VoterId, Hash),
-    /// The end of `retire-device`, after which copies of the store announce [`Claim::Retired`].
+    /// The first commit of `retire-device`, which the second follows at once.
+    ClaimRelease(VoterId),
+    /// A written store whose copies announce [`Claim::Retired`].
     Retirement(VoterId),
 }
 
@@ -133,6 +135,8 @@ enum Mutation {
     ClaimLaterIds,
     /// Leaves the vouched cut out of the counter.
     ForgetVouch,
+    /// Marks the store as retired in the commit that takes the claim from the counter.
+    MarkRetiredEarly,
 }
 
 impl Output {
@@ -140,7 +144,7 @@ impl Output {
     fn get_claimed_voter(self) -> Option<VoterId> {
         match self {
             Self::Checkpoints(voter, _) | Self::Vouch(voter, _) | Self::Retirement(voter) => Some(voter),
-            Self::Event(..) | Self::Resume(_) | Self::Endorsement(_) => None,
+            Self::Event(..) | Self::Resume(_) | Self::Endorsement(_) | Self::ClaimRelease(_) => None,
         }
     }
 }
@@ -206,8 +210,11 @@ impl World {
                 Output::Resume(nonce)
             }
             (Action::Retire, _) if has_claim => {
-                signer.retire_store(&[voter]);
-                (signer.get_claim(&[voter]) == Claim::Retired).then_some(Output::Retirement(voter))?
+                let is_unused = signer.retire_store(&[voter]);
+                if mutation == Mutation::MarkRetiredEarly {
+                    signer.mark_retired(vec![voter]);
+                }
+                is_unused.then_some(Output::ClaimRelease(voter))?
             }
             (Action::SignAsLost, _) if has_claim && !signer.owns_voter_id(voter) => {
                 signer.sign_agreement(&GROUP, 0, agreement, &PublicKey([0; 32]), &[voter]);
@@ -293,7 +300,11 @@ impl World {
             | Action::SignCheckpoints
             | Action::SignAsLost
             | Action::Retire => self.sign_output(action, mutation)?,
-            Action::WriteStore => self.devices[0].store = Some(self.commit.as_mut()?.store.take()?),
+            Action::WriteStore => {
+                let store = self.commit.as_mut()?.store.take()?;
+                store.signer.retired_voters.iter().for_each(|&voter| self.release_output(Output::Retirement(voter)));
+                self.devices[0].store = Some(store);
+            }
             Action::WriteCounter => {
                 let Commit { store, mark, watermark, .. } = self.commit.as_mut()?;
                 let value = mark.take_if(|(mark, _)| store.is_none() || mark.redo_from.is_some())?;
@@ -308,7 +319,13 @@ impl World {
                 let is_early = mutation == Mutation::ReleaseBeforeCounter;
                 let commit =
                     self.commit.take_if(|commit| commit.store.is_none() && (commit.mark.is_none() || is_early))?;
-                commit.output.into_iter().for_each(|output| self.release_output(output));
+                if let Some(Output::ClaimRelease(voter)) = commit.output {
+                    let mut store = self.memory.take()?;
+                    store.signer.mark_retired(vec![voter]);
+                    self.start_commit(store, None);
+                } else if let Some(output) = commit.output {
+                    self.release_output(output);
+                }
             }
             Action::Crash if self.memory.is_some() => {
                 self.remaining.crash_count = self.remaining.crash_count.checked_sub(1)?;
@@ -432,6 +449,7 @@ fn each_misuse_of_the_signer_gives_a_conflict() {
         SignerModel(Mutation::IgnoreForeignResume, Budget { crash_count: 0, ..LARGE_BUDGET }),
         SignerModel(Mutation::ClaimLaterIds, Budget { crash_count: 0, ..LARGE_BUDGET }),
         SignerModel(Mutation::ForgetVouch, two_signatures),
+        SignerModel(Mutation::MarkRetiredEarly, two_signatures),
     ] {
         model.checker().threads(4).spawn_dfs().join().assert_any_discovery("no conflict");
     }

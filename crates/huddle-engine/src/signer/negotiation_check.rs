@@ -382,7 +382,10 @@ fn count_runs(voter_count: u8, rule: Rule, run_count: u64) -> RunCounts {
             match rng.random_range(0..8) {
                 0 | 1 => network.devices[index].wipe_store(salt),
                 2 => {
-                    network.devices[index].signer.retire_store(&[VoterId(index as u32)]);
+                    let (signer, voters) = (&mut network.devices[index].signer, vec![VoterId(index as u32)]);
+                    if signer.retire_store(&voters) {
+                        signer.mark_retired(voters);
+                    }
                     network.devices[voter_count + index].signer =
                         Signer { watermark: Watermark::default(), ..network.devices[index].signer.clone() };
                 }

@@ -471,6 +471,15 @@ fn either_of_two_voters_moves_unasked_after_retirement_any_number_of_times() {
 }
 
 #[test]
+fn copy_of_a_store_does_not_count_as_retired_while_the_counter_keeps_its_claim() {
+    let mut network = form_idle_group(2);
+    network.devices[1].disk.counter.schedule_power_loss(0);
+    network.devices[1].engine.retire_store(network.now).unwrap_err();
+    network.replace_device(1, network.copy_store(1));
+    network.assert_device_unconfirmed(0);
+}
+
+#[test]
 fn copies_of_a_retired_store_do_not_support_the_renewals_of_two_other_voters() {
     let mut network = form_idle_group(3);
     network.devices[2].engine.retire_store(network.now).unwrap();
@@ -828,6 +837,29 @@ fn leaver_that_loses_its_store_at_any_time_of_its_leave_does_not_stop_the_others
         network.complete_transfer(0, "third", 1, 1);
         assert!(network.count_renewals(0) <= 1, "after {step_count} steps");
     }
+}
+
+/// Bug 877. The backup shows the account as closed, and holds other events than the intact voter.
+#[test]
+fn restored_leaver_exchanges_the_events_of_a_renewal_that_needs_it() {
+    let mut left_count = 0;
+    for step_count in (0..60).step_by(3) {
+        let mut network = form_idle_group(3);
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        network.devices[2].engine.leave(network.now).unwrap();
+        network.run_for(STEP * step_count);
+        // Only the leaver receives the founder's last events, and the second voter's reach nobody.
+        network.run_with_filter(Duration::from_secs(1), |source, destination| (source, destination) == (0, 2));
+        if network.devices[1].engine.get_status(network.now).voter_count < 3 {
+            continue;
+        }
+        network.wipe_store(0, &invite);
+        network.replace_device(2, network.copy_store(2));
+        network.run_with_filter(Duration::from_secs(70), |_, _| false);
+        left_count += usize::from(network.devices[2].engine.get_phase() == Phase::Left);
+        network.complete_transfer(1, "second", 0, 1);
+    }
+    assert!(left_count > 0);
 }
 
 #[test]
