@@ -19,7 +19,7 @@ REFUSAL_CODES = PERMANENT_REFUSAL_CODES | {"submission_id_conflict", "halted", "
 def is_in_log(model: Model, entry: Json) -> bool:
     if entry.get("refunded_amount") and not model.customers:
         return False
-    position, local_fields = entry["position"], {"submission_id": None, "refunded_amount": None}
+    position, local_fields = entry["position"], {"submission_id": None, "refunded_amount": None, "late_sale": None}
     # A build of format version 2 reports no `order_number`.
     entry = {"order_number": None} | entry | local_fields
     return position < len(model.log) and bool(entry == model.log[position] | local_fields)

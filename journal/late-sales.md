@@ -38,6 +38,9 @@ It also judged every sale that a device executed, and none that a checkpoint ski
 of the first three staff devices returned through a checkpoint. And a phone that had slept would have warned of every sale that its colleagues had served. A device now judges
 the payments of its own price codes and the purchases that it held unordered in time, whether it executes or fetches them.
 
+The device simulation then found a till whose own history showed a skipped sale as timely, before backfill had fetched it and marked it.
+A till now judges skipped sales as its history arrives.
+
 ## Limits
 
 - An acceptance is local. Staff must accept on the seller's device to stop its refund.

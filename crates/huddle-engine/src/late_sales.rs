@@ -59,6 +59,8 @@ struct UnshownSale {
 pub(crate) struct Role {
     /// Whether it is the only voter, so that no other device sees a sale before it.
     pub is_sole_till: bool,
+    /// Whether its account receives the sales, so that its own history shows them before backfill does.
+    pub is_payee: bool,
     /// Whether its store was restored, or has replaced a lost one.
     pub is_restored: bool,
     /// The group's clock by its own wall clock, if it is a voter. Otherwise it knows only the clocks of blocks.
@@ -141,14 +143,15 @@ impl LateSales {
     }
 
     /// Passes the skipped records that `store` has received since the last call to [`Self::handle_record`].
-    fn scan_fetched_records(&mut self, store: &Store) -> StoreResult<()> {
+    fn scan_fetched_records(&mut self, store: &Store, is_payee: bool) -> StoreResult<()> {
         for (range, was_current) in std::mem::take(&mut self.skipped_ranges) {
             let mut fetched = vec![range.clone()];
-            store.get_log_gaps().iter().for_each(|gap| subtract_range(&mut fetched, gap));
+            let gaps = store.get_log_gaps().iter().filter(|gap| !is_payee || gap.end > store.get_history_length());
+            gaps.for_each(|gap| subtract_range(&mut fetched, gap));
             let mut missing = vec![range];
             for part in &fetched {
                 subtract_range(&mut missing, part);
-                for (position, record) in store.read_log(part.start, Direction::Ascending, part.clone().count())? {
+                for (position, record) in store.read_held_records(part.clone(), Direction::Ascending, usize::MAX)? {
                     self.handle_record(store, position, &record, was_current)?;
                 }
             }
@@ -177,7 +180,7 @@ impl LateSales {
 
     /// Judges the sales that the starting commit holds. If it fails or does not show them, the next one judges them again.
     pub fn stage_commit(&mut self, now: Instant, role: Role, store: &mut Store) -> StoreResult<()> {
-        self.scan_fetched_records(store)?;
+        self.scan_fetched_records(store, role.is_payee)?;
         if !self.has_unshown_row && self.unshown_sales.is_empty() {
             return Ok(());
         }

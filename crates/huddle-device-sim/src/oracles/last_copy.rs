@@ -1,6 +1,6 @@
 //! Without `delete_last_copy`, no deletion removes the last copy of an entry that a member lacks.
 
-use huddle_engine::{PageQuery, Phase, Status};
+use huddle_engine::{MemberState, PageQuery, Phase};
 use huddle_node::Group;
 
 use crate::world::{DeviceId, GroupIndex, World};
@@ -24,13 +24,17 @@ pub fn check_deletion(world: &mut World, group: GroupIndex, positions: &[u64]) {
         return;
     }
     let devices = Vec::from_iter(members.iter().map(|user| user.device));
-    let is_member = |status: &Status| {
-        !matches!(status.phase, Phase::Joining | Phase::Leaving | Phase::Left) && status.log_head.length > 0
+    // A device can fetch a dissolved group's log without an account.
+    let is_member = |each: &Group| {
+        let (status, members) = (each.get_status()?, each.read(|engine, _| Ok(engine.list_members()))?);
+        let has_open_account = members.iter().any(|member| {
+            member.key == status.key && matches!(member.state, MemberState::Voter | MemberState::Suspended)
+        });
+        Ok(has_open_account && !matches!(status.phase, Phase::Joining | Phase::Leaving | Phase::Left))
     };
     // A member that has deleted the group and joined it again gave up its own copy.
     let has_member = devices.iter().any(|&device| {
-        !world.history.deletions.contains(&(device, group))
-            && world.query_group(device, group, Group::get_status).is_some_and(|status| is_member(&status))
+        !world.history.deletions.contains(&(device, group)) && world.query_group(device, group, is_member) == Some(true)
     });
     if !has_member {
         return;

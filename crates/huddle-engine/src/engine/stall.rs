@@ -177,6 +177,7 @@ impl Engine {
         }
         let role = Role {
             is_sole_till: self.is_sole_voter(),
+            is_payee: self.order.own_account == self.ledger.genesis().get_takings_account(),
             is_restored: self.signer.is_restored,
             voter_clock_s: self.read_voter_clock_s(),
         };

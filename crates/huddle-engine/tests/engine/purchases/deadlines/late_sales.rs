@@ -266,6 +266,33 @@ fn partial_refund_by_staff_cancels_the_automatic_one() {
 }
 
 #[test]
+fn history_of_a_till_never_shows_a_skipped_late_sale_as_timely() {
+    let mut stall = Stall::open_idle(5);
+    let mut till = stall.network.devices.remove(0);
+    stall.customer -= 1;
+    let reference = till.engine.create_price(LUNCH_AMOUNT).unwrap().reference.to_string();
+    let payee = crate::network::derive_key(0).get_public_key();
+    for index in 0..100 {
+        let (amount, reference) = if index == 0 { (LUNCH_AMOUNT, reference.clone()) } else { (1, String::new()) };
+        let request = Request::Purchase { payee, amount, reference, ticket: None, timeout_s: None };
+        stall.submit_request(stall.customer, &index.to_string(), request);
+        assert_eq!(stall.wait_for_result(&index.to_string()), "applied");
+    }
+    stall.network.run_for(Duration::from_secs(120));
+
+    till.engine.handle_suspend(stall.network.now);
+    stall.network.devices.push(till);
+    let find_lunch = |engine: &Engine| {
+        let page = engine.read_history(PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false });
+        page.ok()?.entries.into_iter().find(|entry| entry.amount == Some(LUNCH_AMOUNT))
+    };
+    stall.network.wait_until(5, |engine| find_lunch(engine).is_some());
+    let till = &stall.network.devices[5].engine;
+    assert!(till.find_log_gap().is_some(), "backfill has preceded the history");
+    assert!(find_lunch(till).unwrap().late_sale.is_some());
+}
+
+#[test]
 fn staff_device_that_was_away_marks_only_the_payment_of_its_own_price_code() {
     // Many missed entries make the device skip them with a checkpoint.
     for missed_count in [1, 100] {
