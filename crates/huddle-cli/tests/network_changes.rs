@@ -158,6 +158,20 @@ async fn multicast_follows_an_interface_that_is_not_the_default_route() {
 }
 
 #[tokio::test]
+async fn multicast_receives_on_a_lan_that_connects_after_twenty_other_interfaces() {
+    let site = Site::create().await;
+    let [_ann, mut ben] = site.form_group(["multicast"; 2]).await;
+    ben.process.take().unwrap().kill().await.unwrap();
+    ben.namespace.run_ip("link delete wlan0").await;
+    for index in 0..20 {
+        site.attach_device(&ben, &format!("eth{index}"), "uplink", &format!("198.18.{index}.1")).await;
+    }
+    ben.start_node("multicast").await;
+    site.attach_device(&ben, "wlan0", "wifi", "192.0.2.2").await;
+    ben.pay_ann().await;
+}
+
+#[tokio::test]
 async fn node_starts_without_a_network_and_says_so() {
     for transports in [["multicast"; 2], ["multicast", "multicast:239.255.72.85:7285@192.0.2.2"], ["unicast"; 2]] {
         let site = Site::create().await;

@@ -173,20 +173,22 @@ function createBalanceRows(group, statement) {
 
 /**
  * @param {Group} group
- * @returns {Promise<Element[]>} A way to save the statement of each stall that this one replaces.
+ * @returns {Promise<Element[]>} A way to save the statement of each other stall of this vendor that settlement expects.
  */
 async function createEarlierStatementControls(group) {
-  if (!group.status.stall?.previous_group) return [];
+  if (!group.isVendorStaff()) return [];
   /** @type {Schemas["GroupList"]} */
   const { groups } = await fetchJson("GET", "/v1/groups");
   /** @type {string[]} */
   const previousIds = await fetchJson("GET", `${group.path}/previous-stalls`);
+  /** @type {string[]} */
+  const knownIds = await fetchJson("GET", `${group.path}/known-stalls`);
   /** @type {Schemas["TicketEvidence"][]} Includes the statements of deleted stalls that had no sale. */
   const keptStatements = await fetchJson("GET", "/v1/ticket-evidence?closing_only=true").catch(() => []);
-  return previousIds.flatMap((groupId) => {
+  return [...new Set([...previousIds, ...knownIds])].flatMap((groupId) => {
     const status = groups.find((each) => each.group_id === groupId && !each.is_customer);
     const keptStatement = status ? undefined : keptStatements.find((each) => each.group_id === groupId);
-    const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}, which was reopened.`;
+    const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}.`;
     if (!status && !keptStatement) return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
     const save = async () =>
       saveStatement(groupId, keptStatement ?? (await fetchJson("GET", `/v1/groups/${groupId}/statement`)));

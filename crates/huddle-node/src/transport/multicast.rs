@@ -75,6 +75,9 @@ impl Sender {
         socket.bind(&SocketAddrV4::new(address, 0).into())?;
         socket.set_multicast_if_v4(&address)?;
         socket.set_multicast_ttl_v4(1)?;
+        // Linux allows 20 memberships per socket, and passes the datagrams of any socket's membership to the receiver
+        // (`IP_MULTICAST_ALL`).
+        socket.join_multicast_v4(group.ip(), &address)?;
         socket.connect(&group.into())?;
         let socket = UdpSocket::from(socket);
         let local_address = SocketAddrV4::new(address, socket.local_addr()?.port());
@@ -95,9 +98,9 @@ fn open_receiver(group: SocketAddrV4, senders: &[Sender]) -> io::Result<Arc<Sock
     socket.set_reuse_address(true)?;
     socket.bind(&group.into())?;
     for sender in senders {
-        // Linux allows 20 memberships per socket, so a host with many virtual interfaces must not fail as a whole.
+        // Other systems than Linux need the receiver's own membership.
         if let Err(error) = socket.join_multicast_v4(group.ip(), sender.local_address.ip()) {
-            tracing::warn!(interface = sender.interface.name, %error, "failed to join the multicast group");
+            tracing::debug!(interface = sender.interface.name, %error, "failed to join the multicast group");
         }
     }
     Socket::new(socket).map(Arc::new)
