@@ -46,7 +46,7 @@ impl Engine {
     /// staff it has the ledger list them. They are not stored.
     pub fn set_known_stalls(&mut self, now: Instant, known_stalls: Vec<Genesis>) {
         self.begin_call(now);
-        self.evidence.stall_listing.set_known_stalls(known_stalls);
+        self.evidence.stall_listing.set_known_stalls(self.now, known_stalls);
     }
 
     /// Returns the last argument of [`Self::set_known_stalls`].
@@ -140,8 +140,13 @@ impl Engine {
         self.watch_for_branches();
         self.announce_skipped_tips();
         self.submit_ticket_block();
-        if self.recovery.is_ready && !self.is_customer() && !self.has_ended() {
-            for item in self.evidence.stall_listing.poll_items(self.ledger.group()) {
+        if self.evidence.stall_listing.has_unsubmitted_items()
+            && self.recovery.is_ready
+            && !self.is_customer()
+            && !self.has_ended()
+        {
+            let voter_heard_at = self.get_roster_last_heard();
+            for item in self.evidence.stall_listing.poll_items(self.ledger.group(), voter_heard_at) {
                 if self.ledger.has_effect(&item) {
                     self.submit_item(item);
                 }

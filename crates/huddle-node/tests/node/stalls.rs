@@ -423,6 +423,15 @@ async fn statement_of_the_till_lists_the_stalls_that_its_staff_opened_before_and
     wait_for_listed_stalls(&till.get_group(), &[earlier.get_id(), later.get_id()]).await;
 }
 
+/// Bug 912. The till never joins the staff of the replacement.
+#[tokio::test]
+async fn statement_of_a_working_till_lists_the_stall_that_replaced_it() {
+    let (till, _, staff) = open_vendor_stall();
+    let joined = join_staff(&staff, &till.get_group()).await;
+    let replacement = staff.node.reopen_stall(&joined).unwrap();
+    wait_for_listed_stalls(&till.get_group(), &[replacement.get_id()]).await;
+}
+
 /// Bug 701.
 #[tokio::test]
 async fn closing_statement_of_former_staff_that_is_a_customer_has_the_vendors_signature() {

@@ -3,11 +3,12 @@
 //! Settlement expects a statement of each stall that another one lists or replaces. So a stall whose devices are all lost
 //! is still reported if one of them was also staff of another stall.
 
-use huddle_types::{Genesis, GroupId, Item};
+use huddle_types::{Genesis, GroupId, Instant, Item};
 
 #[derive(Default)]
 pub(super) struct StallListing {
     known_stalls: Vec<Genesis>,
+    changed_at: Instant,
     is_submitted: bool,
 }
 
@@ -20,20 +21,26 @@ impl StallListing {
         &self.known_stalls
     }
 
-    pub fn set_known_stalls(&mut self, known_stalls: Vec<Genesis>) {
+    pub fn set_known_stalls(&mut self, now: Instant, known_stalls: Vec<Genesis>) {
         if known_stalls != self.known_stalls {
-            *self = Self { known_stalls, is_submitted: false };
+            *self = Self { known_stalls, changed_at: now, is_submitted: false };
         }
     }
 
+    pub fn has_unsubmitted_items(&self) -> bool {
+        !self.is_submitted
+    }
+
     /// Returns the items for the stall `own_id`, once per change of the known stalls. A stall with a successor needs no
-    /// item, because that names it. It gets none either, because its till is usually lost and would never answer.
-    pub fn poll_items(&mut self, own_id: &GroupId) -> Vec<Item> {
-        if std::mem::replace(&mut self.is_submitted, true) {
+    /// item, because that names it. Its till is usually lost and would never answer, so it gets its items only once
+    /// `voter_heard_at` follows the change.
+    pub fn poll_items(&mut self, own_id: &GroupId, voter_heard_at: Option<Instant>) -> Vec<Item> {
+        let is_replaced = |id: GroupId| self.known_stalls.iter().any(|each| get_previous_group(each) == Some(id));
+        if self.is_submitted || is_replaced(*own_id) && voter_heard_at <= Some(self.changed_at) {
             return Vec::new();
         }
-        let replaced_ids = Vec::from_iter(self.known_stalls.iter().filter_map(get_previous_group));
-        let is_listed = |id: GroupId| id != *own_id && !replaced_ids.contains(&id) && !replaced_ids.contains(own_id);
+        self.is_submitted = true;
+        let is_listed = |id: GroupId| id != *own_id && !is_replaced(id);
         let listed = self.known_stalls.iter().filter(|genesis| is_listed(genesis.compute_group_id()));
         listed.map(|genesis| Item::ListStall(Box::new(genesis.clone()))).collect()
     }
