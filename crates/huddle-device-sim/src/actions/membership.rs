@@ -78,6 +78,14 @@ pub fn dissolve_group(world: &mut World) -> Option<()> {
     request_dissolution(world, device, group)
 }
 
+/// A member that is out of range ends its part in a group, and tries to delete what may be the only copy.
+pub fn depart_out_of_range(world: &mut World) -> Option<()> {
+    let (user, device, _) = world.choose_membership(|_, status| status.phase == Phase::Voting)?;
+    crate::faults::disconnect_temporarily(world, device);
+    world.choose_plan(user, &[&[dissolve_group, delete_group, delete_group], &[leave_group, delete_group]]);
+    None
+}
+
 pub fn request_dissolution(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
     let id = format!("dissolve{}", world.rng.random::<u32>()).parse().expect("the id is valid");
     world.call_group(device, "dissolve", group, |group| group.submit(id, Request::Dissolve {})).map(drop)

@@ -22,6 +22,7 @@ pub const ACTIONS: &[WeightedStep] = &[
     (5, membership::leave_group),
     (5, membership::delete_group),
     (1, membership::dissolve_group),
+    (1, membership::depart_out_of_range),
     (3, stalls::open_stall),
     (2, stalls::reopen_stall),
     (4, stalls::save_statement),
