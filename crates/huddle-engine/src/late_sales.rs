@@ -7,7 +7,8 @@
 //!
 //! **No sale that the seller showed as timely, or accepted, is refunded automatically.** Only the seller refunds, and only
 //! a sale that became final while its process was current, so no earlier run on a lost store can have shown that sale. An
-//! acceptance advances the rollback counter, and a restored store refunds nothing.
+//! acceptance advances the rollback counter, and a restored store refunds nothing. A restored store accepts only once it has
+//! ordered an entry, which cancels the refunds of the store that it was copied from. A refund follows a barrier.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,6 +17,8 @@ use std::time::Duration;
 use huddle_store::{Direction, Result as StoreResult, Store, Table, subtract_range};
 use huddle_types::{Event, Instant, Item, LogRecord, Operation, Position, Price, TimestampMs};
 use serde::{Deserialize, Serialize};
+
+use crate::Barrier;
 
 const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
 /// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
@@ -82,6 +85,8 @@ pub(crate) struct LateSales {
     /// The block whose clock gives the latest reading of the present time, and when this device executed it.
     reference_block: Option<(u32, Instant)>,
     retry_at: Instant,
+    /// The sale whose refund waits for this barrier.
+    awaited_refund: Option<(Position, Barrier)>,
 }
 
 impl LateSales {
@@ -234,13 +239,30 @@ impl LateSales {
         self.states.insert(position, state);
     }
 
-    /// Leaves every late sale to the staff, because the store is restored and may lack an acceptance.
+    /// Leaves every late sale to the staff, because another store may hold an acceptance, or this device can submit nothing more.
     pub fn cancel_refunds(&mut self, store: &mut Store) {
         for position in Vec::from_iter(self.iter_unaccepted_positions()) {
             if self.get_state(position) != Some(State::Manual) {
                 self.set_state(store, position, State::Manual);
             }
         }
+    }
+
+    /// Returns the sales whose automatic refund has a time.
+    pub fn list_displayed_positions(&self) -> Vec<Position> {
+        self.states
+            .iter()
+            .filter(|(_, state)| matches!(state, State::RefundAt(_)))
+            .map(|(position, _)| *position)
+            .collect()
+    }
+
+    pub fn get_awaited_refund(&self) -> Option<(Position, Barrier)> {
+        self.awaited_refund
+    }
+
+    pub fn set_awaited_refund(&mut self, refund: Option<(Position, Barrier)>) {
+        self.awaited_refund = refund;
     }
 
     /// Returns a sale to refund now. It comes again after an interval, until [`Self::set_state`] changes its state.

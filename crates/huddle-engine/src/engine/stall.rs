@@ -133,6 +133,10 @@ impl Engine {
         if sale.refunded_amount == sale.amount || self.is_late_refund_submitted(position) {
             return Err(Error::SaleRefunded { position });
         }
+        // The store that this one was copied from cancels its refunds at the entry that has made this one current.
+        if self.signer.is_restored && !self.is_current() && !self.has_ended() {
+            return Err(Error::NotCaughtUp);
+        }
         self.late_sales.set_state(&mut self.store, position, State::Accepted);
         // A backup from before this commit must not pass for the latest store.
         self.signer.record_membership_request();
@@ -184,19 +188,50 @@ impl Engine {
         self.late_sales.stage_commit(self.now, role, &mut self.store)
     }
 
-    /// Submits an automatic refund that is due. The heartbeat runs it each second.
+    /// Submits an automatic refund that is due, once a barrier shows what the other staff have done. The heartbeat runs it
+    /// each second.
     pub(super) fn refund_late_sale(&mut self) {
-        if !self.is_current() || self.signer.is_restored {
+        if self.ledger.is_dissolved() || self.local.is_leaving {
+            return self.late_sales.cancel_refunds(&mut self.store);
+        }
+        if let Some((position, barrier)) = self.late_sales.get_awaited_refund() {
+            let result = self.has_passed_barrier(barrier);
+            if !matches!(result, Ok(false)) {
+                self.late_sales.set_awaited_refund(None);
+            }
+            if matches!(result, Ok(true)) {
+                self.submit_late_refund(position);
+            }
+        } else if self.is_current()
+            && let Some(position) = self.late_sales.poll_refund(self.now, self.get_wall_time_ms())
+        {
+            let barrier = self.request_barrier(self.now);
+            self.late_sales.set_awaited_refund(Some((position, barrier)));
+        }
+    }
+
+    /// Refunds the displayed late sales without further delay, because this device is about to dissolve or leave the stall.
+    pub(super) fn refund_displayed_sales(&mut self) {
+        self.late_sales.list_displayed_positions().into_iter().for_each(|position| self.submit_late_refund(position));
+    }
+
+    /// Submits the automatic refund of the sale at `position`, unless staff have accepted it or refunded a part.
+    fn submit_late_refund(&mut self, position: Position) {
+        let is_displayed = matches!(self.late_sales.get_state(position), Some(State::RefundAt(_)));
+        if !is_displayed || !self.is_current() || self.signer.is_restored || self.has_unknown_entries() {
             return;
         }
-        let Some(position) = self.late_sales.poll_refund(self.now, self.get_wall_time_ms()) else { return };
-        // Staff that have refunded a part have made their decision.
-        let result = self.get_late_sale(position).and_then(|sale| match sale.refunded_amount {
-            Some(1..) => Ok(()),
-            _ => {
-                let request = Request::Refund { position, amount: None, reference: "Late sale".to_owned() };
-                self.queue_submission(self.now, build_late_refund_id(position), request)
+        let mut requests = self.outbox.iter_requests().map(|client| &client.request);
+        let is_pending =
+            requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position));
+        drop(requests);
+        let result = self.get_late_sale(position).and_then(|sale| {
+            if is_pending || sale.refunded_amount > Some(0) {
+                return Ok(());
             }
+            // The ledger rejects the whole amount if another refund precedes this one.
+            let request = Request::Refund { position, amount: sale.amount, reference: "Late sale".to_owned() };
+            self.queue_submission(self.now, build_late_refund_id(position), request)
         });
         if !result.is_err_and(|error| error.get_class() == ErrorClass::Retryable) {
             self.late_sales.set_state(&mut self.store, position, State::Manual);

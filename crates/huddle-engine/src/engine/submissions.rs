@@ -54,6 +54,9 @@ impl Engine {
         if self.find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
             intent = self.build_intent(&client.request, names)?;
+            if matches!(client.request, Request::Dissolve {}) {
+                self.refund_displayed_sales();
+            }
         }
         let applied_purchase = self.find_unreported_purchase(&client.request).cloned();
         let index = self.outbox.push_with_intent(Some(client), intent);
@@ -395,6 +398,9 @@ impl Engine {
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(position, &entry.operation)?;
+            if self.outbox.iter_operations(entry.nonce).next() != Some(&entry.operation) {
+                self.late_sales.cancel_refunds(&mut self.store);
+            }
             let mut client = self.outbox.complete_entry(entry);
             if client.is_none() {
                 client = self.record_unclaimed_entry(position, entry);

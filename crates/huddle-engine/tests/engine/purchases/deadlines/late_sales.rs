@@ -212,9 +212,9 @@ fn late_sale_is_refunded_once_and_only_five_minutes_after_its_display() {
     stall.network.run_for(REFUND_DELAY / 2 - Duration::from_secs(5));
     assert_eq!(stall.find_lunch(0).unwrap().refunded_amount, Some(0));
 
-    // The refund stays pending across a restart while the stall has no quorum.
-    stall.run_without(&[2, 3], 10);
-    assert!(stall.get_late_lunch(0).is_refund_submitted);
+    // The refund stays pending across a restart.
+    stall.network.wait_until(0, |engine| engine.list_late_sales().unwrap()[0].late_sale.unwrap().is_refund_submitted);
+    stall.run_without(&[0], 10);
     stall.restart_till(stall.network.devices[0].disk.create_copy(), 0);
     assert_eq!(stall.accept_lunch(0).unwrap_err().get_code(), "sale_refunded");
     assert!(stall.is_refunded_after_delay());
@@ -263,6 +263,62 @@ fn partial_refund_by_staff_cancels_the_automatic_one() {
     assert_eq!(stall.get_takings(), 2200);
     let error = stall.network.devices[0].engine.accept_late_sale(stall.network.now, 0).unwrap_err();
     assert_eq!(error.get_code(), "invalid_argument");
+}
+
+#[test]
+fn partial_refund_cancels_the_automatic_one_while_the_seller_is_out_of_range() {
+    for refunder in [0, 1] {
+        let mut stall = Stall::create_late_sale();
+        let appointment = Request::AppointHost { account: crate::network::derive_key(1).get_public_key() };
+        stall.submit_request(0, "appointment", appointment);
+        stall.network.run_for(Duration::from_secs(5));
+        stall.display_late_sales();
+        let position = stall.find_lunch(0).unwrap().position;
+        stall.submit_request(
+            refunder,
+            "part",
+            Request::Refund { position, amount: Some(300), reference: String::new() },
+        );
+        stall.run_without(&[0], REFUND_DELAY.as_secs() + 30);
+        assert!(!stall.is_refunded_after_delay());
+        assert_eq!(stall.get_takings(), 2200, "refunder = {refunder}");
+    }
+}
+
+#[test]
+fn sale_that_a_moved_store_has_accepted_is_not_refunded_by_the_old_device() {
+    let mut stall = Stall::create_late_sale();
+    stall.display_late_sales();
+    let old_disk = stall.network.devices[0].disk.create_copy();
+    stall.restart_till(old_disk.store.create_copy().into(), 0);
+    assert_eq!(stall.accept_lunch(0).unwrap_err().get_code(), "not_caught_up");
+    stall.network.wait_for_phase(0, Phase::Voting);
+    stall.accept_lunch(0).unwrap();
+    stall.restart_till(old_disk, 0);
+    assert!(!stall.is_refunded_after_delay());
+    assert!(stall.network.devices[0].engine.get_status(stall.network.now).is_current);
+}
+
+#[test]
+fn displayed_sale_is_refunded_before_its_seller_dissolves_or_leaves_the_stall() {
+    for (is_dissolution, is_displayed) in [(true, true), (false, true), (true, false)] {
+        let mut stall = Stall::create_late_sale();
+        if is_displayed {
+            stall.display_late_sales();
+        }
+        match is_dissolution {
+            true => stall.submit_request(0, "end", Request::Dissolve {}),
+            false => stall.network.devices[0].engine.leave(stall.network.now).unwrap(),
+        }
+        stall.network.run_for(Duration::from_secs(60));
+        assert!(stall.network.devices[0].engine.has_ended() && !stall.get_late_lunch(0).is_refund_automatic);
+        let expected_amount = if is_displayed { LUNCH_AMOUNT } else { 0 };
+        assert_eq!(
+            stall.find_lunch(1).unwrap().refunded_amount,
+            Some(expected_amount),
+            "is_dissolution = {is_dissolution}"
+        );
+    }
 }
 
 #[test]
