@@ -4,33 +4,25 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- A stall names one previous stall. If a device has lost two that do not name each other, settlement learns of one.
-- Once, under heavy load, a leaver stayed in `leaving` for over 100 s while its only peer slept.
-- Handover confirmations, `GapReply` and `ChainMissing` are unsigned.
-- Two price codes with one amount and reference may count as one sale after a restore.
-- A key that moves without its ticket file can read `lapsed` for a paid id until its history arrives.
-- An id that release 0.2.0 rejected as `account_archived` or `stale_refund` executes if it is repeated after a store loss.
-- The check of an id in other groups cannot see one that has not caught up.
-- `pay NAME` on a node that sleeps or hears no quorum misses a namesake who joined meanwhile.
-- Two orders without a price code count as one on the purchase card (241). Bug 527 may remain on a node that lacks part of the log.
-- In older groups a parties-only receipt shows an archived party's whole account.
-- A `wake` of a member that left showed `dissolved` before the commit, with an old balance marked not current, 3 times on an overloaded disk.
-- A member that had left was once `is_current` in `left` after a `wake`, without a final refund. Only its balance said that it was not current.
+- Two orders of one amount without a price code count as one on the wallet's purchase card (241).
+- A host that voted to dissolve before its appointment, loses its store and repeats that id ends the group, because a host's `dissolve` does not wait for its history.
+- A customer with only its key and a new ticket reads an empty `submitted-entries` page, marked not current, until it has synced.
+- HTTP and Kotlin do not refuse an id while a moved group is `unsynced`, as the command line does (890).
+- A device's own clock dates its statement, so a fast one passes `--ended-at` early. Former staff can export a closed stall late, with a list that omits later stalls.
+- A stall that is opened after a `reissue`, on a device without the block, accepts the lost ticket.
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
-- A purchase that got `not_synced` on a full disk failed as `store_restored` after a restart, with no restore.
-- In a dispute, the oldest of an account's over 32 refunds may count as unexplained credit.
-- Phase `asleep` may hide a missing second copy of the log.
-- A voter with only its key reads an empty `submitted-entries` while it joins.
-- `--output` through a dangling link replaces the link.
-- `delete` of a dissolved group does not wait for members that still fetch its log.
-- After a reversal (bug 103), the voter that shares the holder's key showed no conflict for 45 s. It had no quorum.
-- Once, two reads of a rejected refund differed in `order_number`. Once, a customer that had left a recovered stall showed `too_few_intact_voters`.
+- Once, two reads of a rejected refund differed in `order_number`.
+- The wallet's closing statement does not list declined shares.
 
 ## Hangs and refusals
 
+- A purchase that got `not_synced` on a full disk once had the reason `store_restored` after a restart, with no restore. Forty engine runs did not repeat it.
+- `delete` of a dissolved stall does not wait for customers that still fetch their history.
+- Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
+- 4,096 payments under a customer's own price references expire the codes on display. A new code works.
+- `settle` hashes each ticket that has a leftover against each stall that has a block. That is not measured at 60,000 tickets and 2,000 stalls.
 - A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
 - One load run stopped with `too_few_intact_voters` after 2 of 5 stores were wiped. A pending change to four voters may explain it.
-- One renewal waited 30 s without asking for `confirm-device`.
 - An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
@@ -51,8 +43,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
-- The benchmark takes a transfer that is rejected as `account_archived` for its id's result, so it would report the entry that replaces it as a violation.
-- No tester has tried Swift, `reissue --lost-stall`, or the output lock file across Unix users.
+- No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a

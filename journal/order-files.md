@@ -38,8 +38,8 @@ The reader's detection of rows inside quotes stays, because `settle` and `reissu
 
 Each has an option that states the missing fact. Requiring those options always would refuse the other input too.
 
-The design referee, a model, found three exceptions. [The count does not detect a join](bugs/bug-718-concatenated-header-issued-as-vendor.md#verdict) if the second file has a header.
-[The last case has a fix](bugs/bug-554-guessed-code-page-garbles-names.md#verdict). And the table lacks order files that are joined without a line break: `50` and `30` issue 5,030.00 unless control totals are given.
+The design referee, a model, found three exceptions. [The count does not detect a join](bugs/bug-718-concatenated-header-issued-as-vendor.md#verdict) if the second file has a header, so a name that ends in `name` is now refused.
+[The last case has a fix](bugs/bug-554-guessed-code-page-garbles-names.md#verdict), which is not built: copying the bytes would make the output invalid UTF-8, and a refusal would reject Western files that work today. And the table lacks order files that are joined without a line break: `50` and `30` issue 5,030.00 unless control totals are given.
 
 `--encoding` now prevails over valid UTF-8 for multibyte code pages. For single-byte ones it does not: their text is almost never valid UTF-8 by
 chance, so there the option is the mistake, and obeying it would sign `CafÃ©`.

@@ -23,3 +23,5 @@ A row with a byte order mark is refused, whatever follows it. Without that mark 
 **The equal bytes hold, and the remedy does not always,** according to the design referee, a model. If the second file has a header and no byte order mark, the join removes no row.
 The lines `name`, `Pizza`, `Tacos` followed directly by `name`, `Beer` issued `Tacosname` with `--expected-count 3`. Refusing a name that ends in the column's title would close that case for equal headers,
 at the cost of names such as `Nickname`. With another header no rule can.
+
+Such a name is now refused. With another header and no byte order mark, the join stays undetectable.

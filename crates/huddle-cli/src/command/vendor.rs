@@ -83,11 +83,18 @@ fn parse_names(sheet: &Sheet, expected_count: Option<usize>) -> Result<Vec<Name>
         ensure!(!is_table_markup(name.as_str()), row.build_error(cause));
         let cause = "it has a byte order mark, where another file starts; put a line break between the files";
         ensure!(!row.cells.iter().any(|cell| cell.contains('\u{feff}')), row.build_error(cause));
+        let cause = "it ends in the header of another file; put a line break between the files, or issue this name without --csv";
+        ensure!(!ends_in_column_title(name.as_str()), row.build_error(cause));
         let cause = format!("an earlier row also has the name \"{name}\"; customers could not tell the stalls apart");
         ensure!(folded_names.insert(fold_name(name.as_str())), row.build_error(cause));
     }
     expected_count.map_or(Ok(()), |count| check_row_count(sheet, count))?;
     Ok(names)
+}
+
+/// A separate word, as in "No Name", is part of the name.
+fn ends_in_column_title(text: &str) -> bool {
+    text.to_lowercase().strip_suffix(NAME_COLUMN).is_some_and(|start| !start.ends_with(' '))
 }
 
 /// A name may contain a word for a total, as in "Dim Sum".

@@ -265,6 +265,7 @@ async fn vendor_files_that_are_joined_without_a_line_break_are_refused() {
     for (content, options, expected_cause) in [
         ("\u{feff}name\r\nTacos\u{feff}Beer\r\n", "", "row 2: it has a byte order mark"),
         ("\u{feff}name\r\nTacos\u{feff}stall\r\nBeer\r\n", "", "row 2: it has a byte order mark"),
+        ("name\nPizza\nTacosName\nBeer\n", "--expected-count 3", "row 3: it ends in the header of another file"),
         ("name\nTacosBeer\n", "--expected-count 2", "fewer rows than --expected-count 2"),
     ] {
         operator.write_file("names.csv", content);
