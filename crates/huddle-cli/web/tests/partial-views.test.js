@@ -3,13 +3,23 @@
 import assert from "node:assert/strict";
 import { rm } from "node:fs/promises";
 import { test } from "node:test";
-import { formGroup, openStall, payCode, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
+import {
+  Device,
+  formGroup,
+  openStall,
+  payCode,
+  showPriceCode,
+  waitForDialogText,
+  waitForText,
+  waitUntil,
+} from "./devices.js";
 import {
   clickButton,
   createIssuer,
   readOrder,
   runCommand,
   sendPayment,
+  startRadio,
   submitForm,
   verifyDownload,
   waitForItem,
@@ -189,3 +199,18 @@ for (const isOwnIssuer of [true, false]) {
     assert.equal((await page.locator("#title").innerText()).includes("Verified by the operator"), isOwnIssuer);
   });
 }
+
+test("a payment to a name is rejected if a namesake joined unseen, and the form then shows account ids", async (context) => {
+  const transport = await startRadio("--loss=0");
+  const { Ann, Cy } = await formGroup(context, ["Ann", "Ben", "Cy", "Di", "Ed"], transport);
+  await Cy.runLine("sleep");
+  await (await Device.createDevice(context, transport)).runLine(`join ${await Ann.runLine("invite")} --name=Ben`);
+  const page = await Cy.openWallet();
+  await sendPayment(page, { payee: "Ben", amount: "5", memo: "" });
+  await waitForItem(page, "Activity", "Pending");
+  await Cy.runLine("wake");
+  await waitForItem(page, "Activity", "Another member has this name");
+  assert.equal((await Cy.runJson("balance")).final, 0);
+  await sendPayment(page, { payee: "Ann @0", amount: "6", memo: "" });
+  await waitForText(page, "Final balance−6.00");
+});

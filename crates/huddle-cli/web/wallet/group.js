@@ -295,11 +295,13 @@ export class Group extends EventTarget {
   /**
    * @param {string} id
    * @param {Schemas["Request"]} request
+   * @param {string[]} names The names by which the user selected its accounts.
    * @returns {Promise<void>}
    */
-  async submitRequest(id, request) {
+  async submitRequest(id, request, names = []) {
     this.unconfirmedIds.add(id);
-    await fetchJson("PUT", `${this.path}/submissions/${id}`, request);
+    const query = new URLSearchParams(names.map((name) => ["by_name", name]));
+    await fetchJson("PUT", `${this.path}/submissions/${id}${query.size > 0 ? `?${query}` : ""}`, request);
     this.#requestRefresh();
   }
 

@@ -11,6 +11,9 @@ import { checkFunds, fetchTickets, waitForCurrentBalance } from "./tickets.js";
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
 
+/** The limit of `by_name`. */
+const MAX_CHECKED_NAMES = 48;
+
 /**
  * Converts typed major units to minor units with the node's parser, which refuses ambiguous text.
  * @param {string} text
@@ -50,8 +53,35 @@ export function createMemberSelect(group, members) {
     "select",
     { required: true },
     createElement("option", { value: "" }, members.length > 0 ? "Choose a member" : "Invite someone first"),
-    ...members.map((member) => createElement("option", { value: member.key }, group.formatAccount(member))),
+    ...members.map((member) => {
+      const { label, attributes } = describeChoice(group, member);
+      return createElement("option", attributes, label);
+    }),
   );
+}
+
+/**
+ * A label that is only a name may also fit a member who has joined unseen, so the group checks the name in `data-name`.
+ * After it has rejected one, labels have the account id, because its rule for similar names is stricter than this page's.
+ * @param {Group} group
+ * @param {Schemas["MemberView"]} member
+ * @returns {{label: string, attributes: Record<string, string>}} For the option or checkbox that selects `member`.
+ */
+export function describeChoice(group, member) {
+  const label = group.formatAccount(member);
+  if (label !== member.name || member.key === group.status.key) return { label, attributes: { value: member.key } };
+  return group.history.entries.some(({ reason }) => reason === "ambiguous_account")
+    ? { label: `${label} @${member.id}`, attributes: { value: member.key } }
+    : { label, attributes: { value: member.key, "data-name": member.name } };
+}
+
+/**
+ * @param {Element} field Of a form.
+ * @returns {string[]} The names by which that form selects members.
+ */
+function listSelectedNames(field) {
+  const choices = field.closest("form")?.querySelectorAll("[data-name]:checked") ?? [];
+  return [...choices].slice(0, MAX_CHECKED_NAMES).map((choice) => choice.getAttribute("data-name") ?? "");
 }
 
 /**
@@ -65,6 +95,7 @@ export function createMemberSelect(group, members) {
 export function openSubmissionForm(group, form, buildRequest, getDebit) {
   const attempts = new FormAttempts(group.path, { unconfirmedIds: [...group.unconfirmedIds] });
   const submit = async () => {
+    const names = listSelectedNames(attempts.element);
     const request = await buildRequest();
     if (!(await attempts.resolveLastAttempt())) {
       await form.checkRequest?.(request);
@@ -76,7 +107,9 @@ export function openSubmissionForm(group, form, buildRequest, getDebit) {
       };
       await checkDebit().catch(() => waitForCurrentBalance(group.path).then(checkDebit));
     }
-    await attempts.sendAttempt((id) => group.submitRequest(id, request).then(() => acknowledgeSubmissions([id])));
+    await attempts.sendAttempt((id) =>
+      group.submitRequest(id, request, names).then(() => acknowledgeSubmissions([id])),
+    );
   };
   openForm({ ...form, fields: [...form.fields, attempts.element], submit });
 }

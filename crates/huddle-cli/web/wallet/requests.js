@@ -6,7 +6,7 @@ import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { createField, openLiveDialog } from "./dialog.js";
 import { getAnsweredPosition } from "./group.js";
-import { createAmountField, createMemberSelect, openSubmissionForm } from "./payments.js";
+import { createAmountField, createMemberSelect, describeChoice, openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -49,8 +49,9 @@ export function openSplitForm(group) {
   const memo = createElement("input");
   const choices = createElement("fieldset", { class: "field" }, createElement("legend", {}, "Split equally between"));
   for (const member of group.listOpenMembers()) {
-    const checkbox = createElement("input", { type: "checkbox", checked: true, value: member.key });
-    choices.append(createElement("label", { class: "choice" }, checkbox, group.formatAccount(member)));
+    const { label, attributes } = describeChoice(group, member);
+    const checkbox = createElement("input", { type: "checkbox", checked: true, ...attributes });
+    choices.append(createElement("label", { class: "choice" }, checkbox, label));
   }
   const checkboxes = [...choices.querySelectorAll("input")];
   const clearButton = createButton("Clear the selection", () => checkboxes.forEach((each) => (each.checked = false)));

@@ -32,6 +32,7 @@ const REASON_TEXTS = {
   ticket_unconfirmed:
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
   store_restored: "This phone's records were restored, so it did not send this again.",
+  ambiguous_account: "Another member has this name, or one like it. Nothing was paid. Choose the member again.",
   ambiguous_participants: "A member joined or left around that time. Nobody was asked to pay. Split it again.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
   ticket_used: "Another device used this ticket here. Pay from that device.",
