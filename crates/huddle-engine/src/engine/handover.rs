@@ -9,6 +9,7 @@ use huddle_types::{
 };
 
 use super::Engine;
+use super::attestation::RequestOrigin;
 use crate::log_replication::LogReplication;
 use crate::signer::negotiation::Need;
 use crate::{Notification, Phase};
@@ -63,6 +64,12 @@ impl Engine {
     /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
     /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
     pub fn is_needed_leaver(&self, now: Instant) -> bool {
+        let now_ms = self.wall_clock.get_unix_time_ms(now);
+        let is_recent = |age_ms| Duration::from_millis(age_ms) < ABANDONMENT_TIMEOUT;
+        let has_recent_block = is_recent(now_ms.saturating_sub(self.ledger.ordering().block_time_ms));
+        if has_recent_block && self.may_have_rejoined() {
+            return true;
+        }
         let is_leaver = match self.lifecycle.phase {
             Phase::Halted => self.has_storage_fault() && self.has_ended() && !self.ledger.is_closed(),
             phase => phase == Phase::Leaving,
@@ -71,9 +78,6 @@ impl Engine {
         if !may_be_admitted && !(is_leaver && (self.has_needed_vote() || self.replication.is_handover_running())) {
             return false;
         }
-        let now_ms = self.wall_clock.get_unix_time_ms(now);
-        let is_recent = |age_ms| Duration::from_millis(age_ms) < ABANDONMENT_TIMEOUT;
-        let has_recent_block = is_recent(now_ms.saturating_sub(self.ledger.ordering().block_time_ms));
         let has_later_block =
             matches!(self.store.get_row(&LEAVE_HEIGHT, &()), Ok(Some(height)) if height < self.ledger.height());
         // This bounds the age of a later block even if the wall clock is ahead of the group's.
@@ -82,6 +86,15 @@ impl Engine {
         has_recent_block && (has_later_block || self.is_account_closed() || self.has_storage_fault())
             || has_recent_request && (has_later_block || may_be_admitted)
             || self.lifecycle.phase == Phase::Leaving && self.count_needed_voters(now) == 0
+    }
+
+    /// Returns whether this member's restored store shows its account as closed, and a lost store may have reopened it.
+    fn may_have_rejoined(&self) -> bool {
+        let is_state_restored = match self.lifecycle.phase {
+            Phase::Left => matches!(self.get_request_origin(), Some(RequestOrigin::Backup { .. })),
+            phase => phase == Phase::Leaving,
+        };
+        is_state_restored && self.is_account_closed() && self.is_unattested_backup() && !self.is_customer()
     }
 
     /// Returns whether this node has asked for a vote, so that the group may have added it to the roster since.

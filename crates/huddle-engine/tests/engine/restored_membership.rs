@@ -242,6 +242,28 @@ fn leave_after_a_restore_follows_the_rejoin_of_the_lost_store() {
     scenario.assert_outcome(false);
 }
 
+/// Bug 933.
+#[test]
+fn backup_with_a_closed_account_is_needed_until_an_attestation() {
+    let is_needed = |scenario: &Scenario, delay_hours: u64| {
+        let now = scenario.network.now + Duration::from_secs(delay_hours * 3600);
+        scenario.network.devices[MEMBER].engine.is_needed_leaver(now)
+    };
+    for has_rejoined in [true, false] {
+        let mut scenario = Scenario::with_member();
+        scenario.request_leave();
+        scenario.wait_for_phase(Phase::Left);
+        assert!(!is_needed(&scenario, 0));
+        let backup = if has_rejoined { scenario.rejoin_without_neighbor() } else { scenario.create_backup() };
+        scenario.restore_without_counter(backup);
+        scenario.run_with_neighbor(20);
+        assert_eq!(scenario.network.devices[MEMBER].engine.get_phase(), Phase::Left);
+        assert!(is_needed(&scenario, 0) && !is_needed(&scenario, 25), "has_rejoined = {has_rejoined}");
+        scenario.assert_outcome(has_rejoined);
+        assert!(!is_needed(&scenario, 0), "has_rejoined = {has_rejoined}");
+    }
+}
+
 #[test]
 fn valid_invite_replaces_a_used_one_whose_refusal_awaits_an_attestation() {
     let mut scenario = Scenario::new();
