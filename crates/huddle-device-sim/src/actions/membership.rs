@@ -96,6 +96,8 @@ pub fn delete_group(world: &mut World) -> Option<()> {
     let (user, device, group) = world.choose_membership(|_, status| has_ended(status))?;
     if world.users[user].vendor.is_some() && world.rng.random_bool(0.8) {
         save_statement_of(world, device, group);
+        // The export finishes the running commit, which may dissolve the group.
+        crate::observation::observe_devices(world);
     }
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
     let is_member = world.groups[group].members.contains(&user);
