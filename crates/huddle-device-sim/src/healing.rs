@@ -84,6 +84,10 @@ pub fn close_stalls(world: &mut World) {
             .query_group(device, group, |group| group.get_status())
             .is_some_and(|status| status.phase == Phase::Dissolved)
     };
-    world
-        .wait_until(DISSOLUTION_TIMEOUT, |world| stalls.iter().all(|&(device, group)| is_closed(world, device, group)));
+    let find_open_stall = |world: &World| stalls.iter().find(|&&(device, group)| !is_closed(world, device, group));
+    world.wait_until(DISSOLUTION_TIMEOUT, |world| find_open_stall(world).is_none());
+    if let Some(&(device, group)) = find_open_stall(world) {
+        let message = format!("{} has not dissolved on {}", world.format_group(group), world.format_device(device));
+        world.report_violation("convergence", message);
+    }
 }

@@ -25,8 +25,17 @@ pub struct Submission {
     pub has_other_sender: bool,
     /// Whether its first store has shown it as withdrawn in its first group, so that its client may say "nothing was paid".
     pub is_withdrawn: bool,
+    /// The last state that its first store has shown.
+    pub first_store_state: Option<SubmissionState>,
     /// Each group to which it was sent, with the first terminal answer from there.
     pub answers: BTreeMap<GroupIndex, Option<Answer>>,
+}
+
+impl Submission {
+    /// Returns whether the store of `group` on `device` is the one to which it was sent first.
+    pub fn is_first_store(&self, device: DeviceId, group: GroupIndex) -> bool {
+        !self.has_lost_store && (device, group) == (self.device, self.group)
+    }
 }
 
 /// The part of a [`SubmissionView`] that must not change once it is terminal.

@@ -28,6 +28,7 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
         world.groups.push(KnownGroup {
             id: status.group_id,
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
+            founder: status.key,
             stall_code: None,
             invite: None,
             member_devices: Default::default(),
@@ -64,10 +65,13 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
         let submission = &world.history.submissions[index];
         if submission.user == world.devices[device].owner
             && submission.answers.contains_key(&group)
-            && let Some(view) =
-                world.query_group(device, group, |each| each.read(|engine, _| engine.get_submission(&submission.id)))
+            && let Some(result) = world
+                .query_group(device, group, |each| each.read(|engine, _| Ok(engine.get_submission(&submission.id))))
         {
-            record_answer(world, device, group, index, &view);
+            match result {
+                Ok(view) => record_answer(world, device, group, index, &view),
+                Err(_) => oracles::finality::check_durability(world, device, group, index, None),
+            }
         }
     }
 }

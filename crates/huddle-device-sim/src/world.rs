@@ -54,6 +54,7 @@ pub struct KnownGroup {
     pub id: GroupId,
     /// `None` for a kitty.
     pub vendor: Option<VendorId>,
+    pub founder: PublicKey,
     /// The code with which customers pay.
     pub stall_code: Option<Invite>,
     /// The latest invite, which may be used.

@@ -123,6 +123,7 @@ pub fn send_submission_with_id(
         has_lost_device: false,
         has_other_sender: false,
         is_withdrawn: false,
+        first_store_state: None,
         answers: Default::default(),
     });
     send_submission(world, index, group)

@@ -93,6 +93,7 @@ fn find_problem(world: &World, group: GroupIndex, status: &Status) -> Option<&'s
         Phase::Voting | Phase::Following | Phase::Asleep if status.pending_count > 0 => Some("has pending submissions"),
         Phase::Following | Phase::Asleep if status.is_customer => None,
         Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),
+        Phase::Voting | Phase::Following if !status.is_current => Some("is not current"),
         // Only a fault may take the last copy of an entry, and never a deletion.
         Phase::Voting | Phase::Following if status.missing_entry_count > 0 && !has_store_loss(world, group) => {
             Some("lacks entries")

@@ -9,8 +9,27 @@ use crate::world::{DeviceId, GroupIndex, World};
 
 const ORACLE: &str = "finality";
 
+/// An intact store keeps each submission that it has shown, and its terminal state. `state` is `None` if the read failed.
+pub fn check_durability(
+    world: &mut World,
+    device: DeviceId,
+    group: GroupIndex,
+    index: usize,
+    state: Option<SubmissionState>,
+) {
+    let submission = &mut world.history.submissions[index];
+    if submission.is_first_store(device, group)
+        && let Some(previous) = std::mem::replace(&mut submission.first_store_state, state)
+        && state.is_none_or(|state| previous != SubmissionState::Pending && state != previous)
+    {
+        let message = format!("{} read {previous:?}, and reads {state:?} in the same store", submission.id);
+        world.report_violation(ORACLE, message);
+    }
+}
+
 /// A restored or empty store may read pending again, but never another terminal answer.
 pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, index: usize, view: &SubmissionView) {
+    check_durability(world, device, group, index, Some(view.state));
     let answer = Answer::from(view);
     let submission = &mut world.history.submissions[index];
     if answer.state == SubmissionState::Pending {

@@ -1,5 +1,5 @@
 //! A join or leave that a device has acknowledged takes effect, unless a fault takes its store, or the status
-//! says that the device has withdrawn it.
+//! says that the device has withdrawn it after a store loss.
 
 use huddle_engine::{EntryKind, EntryResult, Phase};
 use huddle_node::Group;
@@ -14,12 +14,15 @@ pub fn check_intents(world: &mut World) {
             continue;
         }
         let status = world.query_group(world.users[user].device, group, Group::get_status);
-        if status.is_some_and(|status| status.withdrawn_request.is_some() || status.phase == Phase::JoinWithdrawn) {
+        let is_withdrawn =
+            status.is_some_and(|status| status.withdrawn_request.is_some() || status.phase == Phase::JoinWithdrawn);
+        if is_withdrawn && world.users[user].has_lost_store {
             world.count("checked.intent.withdrawn");
             continue;
         }
         let key = Some(world.users[user].key);
         let entries = Vec::from_iter(world.history.iter_entries(group));
+        let has_whole_log = world.history.measure_shown_prefix(group) == entries.len() as u64;
         let mut own_entries =
             entries.into_iter().filter(|entry| entry.account.as_ref().is_some_and(|account| account.key == key));
         let last_change = own_entries.rfind(|entry| matches!(entry.kind, EntryKind::Join | EntryKind::Left));
@@ -27,6 +30,7 @@ pub fn check_intents(world: &mut World) {
             // The group may refuse an invite whose host has left since.
             Some(entry) if entry.result == EntryResult::Rejected => continue,
             Some(entry) => entry.kind == EntryKind::Join,
+            None if has_whole_log => key == Some(world.groups[group].founder),
             None => continue,
         };
         world.count(format!("checked.intent.{intent:?}").to_lowercase());
