@@ -174,7 +174,7 @@ impl Engine {
             if !self.local.is_leaving && !is_unattested {
                 self.check_can_submit()?;
             }
-            self.refund_displayed_sales();
+            self.refund_displayed_sales()?;
             self.save_pending_handover();
             let origin = is_unattested.then_some(RequestOrigin::LeaveAfterRestore);
             self.save_membership_request(self.local.join.clone(), true, origin)?;

@@ -211,8 +211,17 @@ impl Engine {
     }
 
     /// Refunds the displayed late sales without further delay, because this device is about to dissolve or leave the stall.
-    pub(super) fn refund_displayed_sales(&mut self) {
+    /// It fails if one has no refund yet, which is the case until the device is current.
+    pub(super) fn refund_displayed_sales(&mut self) -> Result<()> {
         self.late_sales.list_displayed_positions().into_iter().for_each(|position| self.submit_late_refund(position));
+        let mut positions = self.late_sales.list_displayed_positions().into_iter();
+        let is_complete = self.signer.is_restored || positions.all(|position| self.has_pending_refund(position));
+        if is_complete { Ok(()) } else { Err(Error::NotCaughtUp) }
+    }
+
+    fn has_pending_refund(&self, position: Position) -> bool {
+        let mut requests = self.outbox.iter_requests().map(|client| &client.request);
+        requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position))
     }
 
     /// Submits the automatic refund of the sale at `position`, unless staff have accepted it or refunded a part.
@@ -221,12 +230,8 @@ impl Engine {
         if !is_displayed || !self.is_current() || self.signer.is_restored || self.has_unknown_entries() {
             return;
         }
-        let mut requests = self.outbox.iter_requests().map(|client| &client.request);
-        let is_pending =
-            requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position));
-        drop(requests);
         let result = self.get_late_sale(position).and_then(|sale| {
-            if is_pending || sale.refunded_amount > Some(0) {
+            if self.has_pending_refund(position) || sale.refunded_amount > Some(0) {
                 return Ok(());
             }
             // The ledger rejects the whole amount if another refund precedes this one.

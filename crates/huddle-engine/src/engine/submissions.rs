@@ -55,7 +55,7 @@ impl Engine {
             self.check_new_request(&id, &client.request)?;
             intent = self.build_intent(&client.request, names)?;
             if matches!(client.request, Request::Dissolve {}) {
-                self.refund_displayed_sales();
+                self.refund_displayed_sales()?;
             }
         }
         let applied_purchase = self.find_unreported_purchase(&client.request).cloned();

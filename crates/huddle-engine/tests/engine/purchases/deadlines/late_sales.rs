@@ -321,6 +321,30 @@ fn displayed_sale_is_refunded_before_its_seller_dissolves_or_leaves_the_stall() 
     }
 }
 
+/// Bug 935.
+#[test]
+fn seller_with_a_displayed_sale_dissolves_or_leaves_the_stall_only_once_it_is_current() {
+    for is_dissolution in [true, false] {
+        let end_membership = |stall: &mut Stall| {
+            let (engine, now) = (&mut stall.network.devices[0].engine, stall.network.now);
+            match is_dissolution {
+                true => engine.submit(now, "end".parse().unwrap(), Request::Dissolve {}).map(drop),
+                false => engine.leave(now),
+            }
+        };
+        let mut stall = Stall::create_late_sale();
+        stall.display_late_sales();
+        stall.network.replace_device(0, stall.network.devices[0].disk.create_copy());
+        assert_eq!(end_membership(&mut stall).unwrap_err().get_code(), "not_caught_up");
+        stall.network.wait_for_phase(0, Phase::Voting);
+        end_membership(&mut stall).unwrap();
+        stall.network.run_for(Duration::from_secs(60));
+        assert!(stall.network.devices[0].engine.has_ended());
+        let refunded_amount = stall.find_lunch(1).unwrap().refunded_amount;
+        assert_eq!(refunded_amount, Some(LUNCH_AMOUNT), "is_dissolution = {is_dissolution}");
+    }
+}
+
 #[test]
 fn history_of_a_till_never_shows_a_skipped_late_sale_as_timely() {
     let mut stall = Stall::open_idle(5);
