@@ -22,3 +22,8 @@ two of the link's. **The restored tests that fail are still open**, and no fix w
 each runs up to 16 and stops at the first miss.
 
 **Not restored.** `chain_flood.rs` keeps 8,000 events instead of 70,000. Tests that went with their mechanism stay deleted.
+
+## `walk_up` also misses its latency limit
+
+The expected-failure test stopped at the first seed that missed the arrival limit, which hid the later seeds. Of seeds 1 to 32, release 0.4.1 misses the latency limit on 3
+(6, 16 and 24; up to 1,249 ms) and the arrival limit on 1. Version 5 misses them on 4 (up to 1,368 ms) and 1. The test now runs all 16 seeds, and expects a miss of either limit.
