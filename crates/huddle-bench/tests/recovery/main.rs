@@ -117,13 +117,26 @@ impl TestGroup {
         self.get_engine(node).get_balance().final_balance
     }
 
+    /// Like [`Self::assert_convergence_with_confirmations`], and asserts that no user had to confirm a device.
+    #[track_caller]
+    fn assert_convergence(self) -> Report {
+        let report = self.assert_convergence_with_confirmations();
+        assert_eq!(count_confirmations(&report), 0, "{report}");
+        report
+    }
+
     /// Stops the load, and asserts that the group converges with no violation and nothing pending.
     #[track_caller]
-    fn assert_convergence(mut self) -> Report {
+    fn assert_convergence_with_confirmations(mut self) -> Report {
         let report = self.0.finish_run().unwrap();
         assert!(is_successful(&report), "{report}");
         report
     }
+}
+
+/// Counts the members for which the driver has answered the notice `device_unconfirmed`.
+fn count_confirmations(report: &Report) -> usize {
+    report.resources.notes.iter().filter(|note| note.contains("confirmed its device")).count()
 }
 
 fn is_successful(report: &Report) -> bool {

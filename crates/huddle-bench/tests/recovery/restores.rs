@@ -67,8 +67,7 @@ fn a_user_confirms_the_renewal_for_a_newcomer_that_lost_its_store_before_it_lear
         group.start_fault(FaultKind::WipeDisk, 10.0, [1]);
         group.run_for(10.0);
         group.wait_for_voters(0..2);
-        let notes = group.assert_convergence().resources.notes;
-        confirmation_count += notes.iter().filter(|note| note.contains("confirmed its device")).count();
+        confirmation_count += crate::count_confirmations(&group.assert_convergence_with_confirmations());
     }
     assert!(confirmation_count > 0);
 }

@@ -50,6 +50,8 @@ async fn subtotals_are_never_issued() {
         "Mo,Al,5|,,5|Mo,Bo,7| ,,17|Tu,Cy,9|,,3|Tu,Ed,4| ,,16",
         " ,,12|Mo,Al,5|Mo,Bo,7| ,,16|Tu,Cy,9|,,3|Tu,Ed,4",
         "Mo,Al,5|Mo,Bo,7| Mo,,12|Tu,Cy,9|Tu,,3|Tu,Ed,4| Tu,,16",
+        "Mo,Al,10|Tu,Bo,5|Tu,Cy,7| ,,12|We,Di,20",
+        "Mo,Al,5|Mo,Bo,5| ,,10|Tu,Cy,10|Tu,Di,20",
         "Fr,Al,50|Fr,Bo,50| Fr,Friday,100|Sa,Cy,100|Sa,Di,50| Sa,Saturday,150",
         "Mo,Al,50|Mo,Bo,30| x,All,80",
         "Mo,Al,50|Mo,Bo,30| x,Orders,2| x,All,80",
@@ -78,7 +80,14 @@ async fn orders_that_resemble_totals_are_issued_with_their_control_totals() {
     let operator = Operator::create().await;
     for sheet in [
         "Ann,Total Fest,50|Ben,Total Fest,50|Cy,Total Fest,100|Di,Total Fest,5",
+        "Ann,paid,50|Ben,,50|Cy,paid,20|Di,paid,30",
+        "Ann,paid,50|Ben,paid,50|Eva Sommer,paid,100|Di,paid,30",
         "Mo,Al,10|Mo,Bo,5|Mo,Cy,5|,,10|Tu,Di,20",
+        "Mo,Al,20|,,10|Mo,Bo,5|Mo,Cy,5|Tu,Di,10",
+        "Mo,Al,10|Mo,Bo,20|Mo,Cy,30|Tu,Di,10|Tu,Ed,20|Tu,Fay,30",
+        "Tageskarte,Al,5|Tageskarte,Bo,5|Gesamtkarte,Cy,10|Tageskarte,Di,5",
+        "day,Al,5|day,Bo,5|vip,Cy,10|day,Di,5|day,Ed,5|vip,Fay,10",
+        "Mo,Al,5|Mo,Bo,5|,Cy,10|Tu,Di,9",
         "Mo,Al,5|Tu,Bo,5|Mo,Cy,5|Tu,Di,5|Mo,Ed,5|Tu,Fay,5|Mo,Gus,15",
         "Mo,Al,5|Mo,Bo,5|Mo,Total Energies,5|Tu,Cy,9",
         "Mo,Bo,7|Mo,Al,5|Mo,Suma Rao,5|Tu,Cy,9",
@@ -99,6 +108,7 @@ async fn identified_orders_and_lists_without_a_sum_need_no_control_totals() {
         ("order,name,amount", "1007,Al,10|1003,,20|1004,Cy,30"),
         ("name,email,amount", "Al,al@example.org,10|Bo,bo@example.org,20|Cy,cy@example.org,30"),
         ("name,amount", "Al,50|Bo,50|Cy,50"),
+        ("day,name,amount", "Mo,Al,5|Mo,Al guest,5|Tu,Cy,9|Tu,Cy guest,9"),
         ("name,amount", "Al,50|Eva Sommer,30|Cy,45|Di,50"),
     ] {
         assert_eq!(find_refusal(&operator, header, &Vec::from_iter(sheet.split('|')), "").await, None, "{sheet}");

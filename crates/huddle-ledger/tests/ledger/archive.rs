@@ -5,7 +5,8 @@ use std::sync::Arc;
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, issue_ticket};
 use huddle_ledger::{Ledger, Proof, Receipt, verify_proof_file};
 use huddle_types::{
-    AccountId, ArchivedAccount, DirectVerifier, Genesis, GroupVersion, Item, Operation, RecordBody, Rejection,
+    AccountId, Admission, ArchivedAccount, DirectVerifier, Genesis, GroupVersion, Item, Join, Operation, RecordBody,
+    Rejection,
 };
 
 use crate::support::{ALICE, AcceptingVerifier, BOB, assert_every_snapshot_resumes, dissolve_group, serve_customers};
@@ -15,6 +16,22 @@ fn find_archived(group: &TestGroup, account: AccountId) -> Box<ArchivedAccount> 
     let RecordBody::Archived(archived) = &history.last().unwrap().body else { panic!("{account:?} is not archived") };
     assert_eq!(archived.account.record_count, history.len() as u64);
     archived.clone()
+}
+
+#[test]
+fn stall_with_three_thousand_unnamed_former_customers_has_a_snapshot_below_60_kb() {
+    let mut group = TestGroup::with_verifier(create_genesis(0), Arc::new(AcceptingVerifier));
+    for _ in 0..3000 {
+        let customer = group.get_next_account();
+        let bearer = issue_ticket(customer.0.into(), 500);
+        let admission = Admission::from_ticket(group.ledger.group(), &derive_key(customer).get_public_key(), &bearer);
+        let join = Operation::Join(Box::new(Join { name: Default::default(), admission }));
+        group.carry_item(group.sign_entries(customer, vec![join]));
+        group.pay_from_ticket(customer, &bearer, 0..300, 300).unwrap();
+        group.run_block();
+    }
+    let max_size = group.snapshots.iter().map(|snapshot| snapshot.bytes.len()).max().unwrap();
+    assert!(max_size < 60_000, "max_size = {max_size}");
 }
 
 #[test]

@@ -112,6 +112,17 @@ fn moved_ticket_is_unverified_until_it_returns_to_its_device() {
 }
 
 #[test]
+fn failed_commit_of_a_draw_costs_no_value() {
+    let directories = create_device_with_ticket();
+    let file = open_file(&directories);
+    file.store.close();
+    set_usage(&file, 3000, 0).unwrap_err();
+    assert_eq!(list_remaining(&file), [5000]);
+    drop(file);
+    assert_eq!(list_remaining(&open_file(&directories)), [5000]);
+}
+
+#[test]
 fn ticket_whose_secret_was_not_written_can_be_added_again() {
     let directories = create_device_with_ticket();
     let (file, temporary_path) = (open_file(&directories), directories.get_paths()[1].join("tickets.tmp"));

@@ -70,6 +70,12 @@ async fn withdrawn_id_does_not_execute_after_a_move_of_the_store_and_a_wipe() {
     assert_eq!(views.await[1].reason.as_deref(), Some("store_restored"));
 }
 
+#[tokio::test]
+async fn rejected_id_keeps_its_result_after_a_wipe() {
+    let [first, repeated] = repeat_refused_transfer(false, |_| ()).await;
+    assert_eq!((first.state, &repeated), (SubmissionState::Rejected, &first));
+}
+
 /// Bug 134.
 #[tokio::test]
 async fn rejected_id_keeps_its_result_after_a_move_of_only_the_key() {

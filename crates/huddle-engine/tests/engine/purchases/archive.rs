@@ -92,7 +92,8 @@ impl Network {
     fn expect_ambiguous_split(&mut self, id: &str, accounts: &str) {
         self.wait_until(1, |engine| engine.list_pending_submissions().is_empty());
         let view = self.read_submission(1, id);
-        assert_eq!(view.reason.as_deref(), Some("ambiguous_participants"), "expected a change of {accounts}");
+        let expected = (SubmissionState::Rejected, Some("ambiguous_participants"));
+        assert_eq!((view.state, view.reason.as_deref()), expected, "expected a change of {accounts}");
     }
 
     fn suspend_device(&mut self, index: usize) {
