@@ -45,6 +45,8 @@ pub fn wipe_device(world: &mut World) -> Option<()> {
 /// Retires a device, and moves its data directory to a new one.
 pub fn move_data_directory(world: &mut World) -> Option<()> {
     let (user, old_device) = world.choose_user(|_, _| true)?;
+    // The device may give up its votes and then crash, so that its user stays on it.
+    record_store_loss(world, user);
     world.call_node(old_device, "retire_device", "", Node::retire_device)?.ok()?;
     world.stop_device(old_device);
     let device = world.add_device(user);
@@ -98,13 +100,17 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
     Some(())
 }
 
+fn record_store_loss(world: &mut World, user: UserId) {
+    world.users[user].has_lost_store = true;
+    world.groups.iter_mut().for_each(|group| _ = group.intact_members.remove(&user));
+}
+
 /// Makes `device` that of `user`, and starts it, often out of range.
 fn start_after_store_loss(world: &mut World, user: UserId, device: DeviceId, fault_name: &str) -> Option<()> {
     world.count(format!("fault.{fault_name}"));
     world.trace(format_args!("{} FAULT {fault_name}", world.format_device(device)));
     world.users[user].device = device;
-    world.users[user].has_lost_store = true;
-    world.groups.iter_mut().for_each(|group| _ = group.intact_members.remove(&user));
+    record_store_loss(world, user);
     world.history.iter_submissions_mut(user).for_each(|submission| submission.has_lost_store = true);
     world.history.observations.retain(|&(each, _), _| each != device);
     if world.rng.random_bool(0.4) {

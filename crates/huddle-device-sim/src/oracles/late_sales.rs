@@ -11,9 +11,14 @@ const REFUND_REFERENCE: &str = "Late sale";
 /// The delay of that refund, and the time to order it.
 const REFUND_TIMEOUT: Duration = Duration::from_secs(320);
 
-/// Notes whether the owner of `device` would serve `entry`.
+/// Notes whether the owner of `device` would serve `entry`. A later store shows a refunded sale without its late mark.
 pub fn record_entry(world: &mut World, device: DeviceId, group: GroupIndex, entry: &EntryView) {
-    if entry.order_number.is_some() && entry.late_sale.is_none_or(|late| late.is_accepted) {
+    let is_refund =
+        |each: &EntryView| each.refunded_position == Some(entry.position) && each.reference == REFUND_REFERENCE;
+    let is_after_refund =
+        || world.history.iter_applied_transfers().any(|(index, each)| index == group && is_refund(each));
+    let is_timely = || entry.late_sale.is_none() && !is_after_refund();
+    if entry.order_number.is_some() && (entry.late_sale.is_some_and(|late| late.is_accepted) || is_timely()) {
         world.history.served_sales.insert((world.devices[device].owner, group, entry.position));
     }
 }
