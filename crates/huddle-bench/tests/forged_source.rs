@@ -9,6 +9,7 @@ use huddle_bench::sim::create_driver;
 use huddle_gossip::wire::Detail;
 use huddle_link::{Link, LinkConfig, MemberId};
 use huddle_types::{Destination, Event, EventBody, EventId, Instant, Invite, Medium, Payload, SecretKey, VoterId};
+use rayon::prelude::*;
 
 const SCENARIO: &str = "name = 'test'\nduration_s = 20\ndrain_s = 10\ngroup.members = 10\nload.transfers_per_s = 5";
 
@@ -32,7 +33,11 @@ fn build_forged_datagram(stall_code: &Invite, voter: VoterId, now: Instant) -> V
 
 #[test]
 fn invalid_events_under_the_addresses_of_members_delay_no_payment() {
-    let mut driver = create_driver(&Scenario::parse(SCENARIO, &[]).unwrap()).unwrap();
+    (1..=16).into_par_iter().for_each(assert_forged_events_delay_no_payment);
+}
+
+fn assert_forged_events_delay_no_payment(seed: u64) {
+    let mut driver = create_driver(&Scenario { seed, ..Scenario::parse(SCENARIO, &[]).unwrap() }).unwrap();
     driver.form_groups().unwrap();
     let stall_code =
         driver.backend.call_engine(NodeId(0), |engine, now| engine.create_stall_code(now)).unwrap().unwrap();

@@ -42,6 +42,10 @@ impl Peer {
         self.voter.or(self.claimed_voter.filter(|voter| !bindings.contains_key(voter)))
     }
 
+    fn has_failed_recently(&self, now: Instant) -> bool {
+        self.failure_count > 0 && now - self.failed_at < ACCUSATION_DURATION
+    }
+
     fn add_penalty(&mut self) {
         self.penalty_count = (self.penalty_count + u32::from(!self.is_suspect)).min(MAX_PENALTY_COUNT);
         (self.is_suspect, self.passed_audit_count) = (true, 0);
@@ -140,8 +144,7 @@ impl Peers {
             return None;
         }
         self.pending_announcement_count = self.pending_announcement_count.saturating_sub(1);
-        let failing =
-            self.peers.values().filter(|peer| peer.failure_count > 0 && now - peer.failed_at < ACCUSATION_DURATION);
+        let failing = self.peers.values().filter(|peer| peer.has_failed_recently(now));
         let mut suspects: Vec<VoterId> = failing.filter_map(|peer| peer.voter).collect();
         suspects.sort();
         Some(suspects).filter(|suspects| !suspects.is_empty())
@@ -161,6 +164,15 @@ impl Peers {
                 peers.filter(|peer| peer.get_probable_voter(&self.bindings) == Some(voter)).for_each(Peer::add_penalty);
                 self.accusations.values_mut().for_each(|list| list.retain(|&other| other != voter));
             }
+        }
+    }
+
+    /// Records that `peer` retransmitted an invalid event. It stays trusted if a third of `voter_count` peers have failed
+    /// recently: further failures indicate forged addresses, and a node that suspects most peers has no coded repair.
+    pub fn record_invalid_event(&mut self, now: Instant, peer: PeerId, voter_count: usize) {
+        let count_failing = || self.peers.values().filter(|peer| peer.has_failed_recently(now)).count();
+        if !self.is_trusted(peer) || count_failing() < (voter_count / 3).max(1) {
+            self.record_audit(now, peer, false);
         }
     }
 

@@ -336,7 +336,7 @@ impl Pool {
         }
         for forged in self.mismatched.iter().filter(|other| other.id == id && !other.event.has_content_of(&event)) {
             if let Origin::Retransmission(peer) = forged.origin {
-                self.peers.record_audit(now, peer, false);
+                self.peers.record_invalid_event(now, peer, self.table.get_voters().len());
             }
         }
         if let Origin::Creator(peer) = origin {
@@ -411,7 +411,7 @@ impl Pool {
             && (orphan.compact.is_none() || !self.table.get_records(orphan.id).is_empty())
             && !self.forks.has_recent_fork(now)
         {
-            self.peers.record_audit(now, peer, false);
+            self.peers.record_invalid_event(now, peer, self.table.get_voters().len());
         }
         if orphan.is_plausible && self.table.get_records(orphan.id).is_empty() {
             self.request_more_detail(now, &orphan);
