@@ -66,3 +66,21 @@ The failure of `dishonest` on seed 5551 did not repeat on a committed build, so 
 The first run was traced. As the attacks began, one honest voter decoded wrong events, got forged answers to its pulls, and fell behind. It was suspended, and
 installed a checkpoint 26 s after its first request. The slower newcomer's first two attempts timed out after 16 and 33 s, and the third, with a named voter, took 8 s.
 No further fix was tried.
+
+## Campaign seed 1 with 40 members
+
+The scenario has 13 members running `rewrite_history`, bursts of loss, collisions and an adversarial scheduler. Format version 5 changed its seeded run,
+which now converges 397 s after the load instead of 20 s. The campaign allows 90 s. The same scenario on seeds 1 to 10 shows the weakness in both releases:
+
+| Build | Seconds after the load, on seeds 1 to 10 | Over 90 s |
+| --- | --- | --- |
+| Release 0.4.1 | 20, 4, 29, 65, 71, over 100, 24, 5, 43, 6 | 1 |
+| Version 5 | 397, 24, 7, 17, 43, over 100, 8, 3, over 100, 6 | 3 |
+
+Ten seeds cannot exclude a higher rate. The medians are 27 and 21 s.
+
+In the trace, eleven members fell behind on a channel that was 95% busy. Their attempts got forged pieces or timed out, and a checkpoint was often tens of
+seconds old when they installed it: height 175 reached its first member at 176 s and another at 208 s. Every payment was applied. The fix of
+[bug 950](bug-950-forged-addresses-made-every-peer-suspect.md) does not help, and no other was tried.
+
+**Test.** `a_random_scenario_of_40_members_keeps_every_promise_and_converges` is expected to fail as slow. A violation or a stuck run still fails it.
