@@ -269,6 +269,11 @@ impl CarrySchedule {
         self.sent_at + timeout.mul_f64(backoff).min(max_interval.max(timeout)).mul_f64(1.0 + self.jitter / 4.0)
     }
 
+    /// Returns whether the next request repeats entries of an earlier one.
+    pub fn is_retry(&self, backlog: &Backlog) -> bool {
+        !self.is_complete(&(self.get_first_nonce(backlog)..backlog.pending.end))
+    }
+
     /// Returns how many requests were sent since the last progress.
     pub fn get_attempt_count(&self) -> u32 {
         self.attempt_count

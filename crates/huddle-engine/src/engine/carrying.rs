@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_link::{MemberId, Recipient};
+use huddle_link::{MemberId, Recipient, TrafficClass};
 use huddle_store::Result as StoreResult;
 use huddle_types::{AccountId, Event, EventId, Height, Instant, Item, RunSender, SignedEntries, Voter, codec};
 use rand::RngExt;
@@ -76,6 +76,14 @@ impl Engine {
             heard_at: self.get_roster_last_heard(),
         };
         if !self.check_timer(self.carry_schedule.get_send_time(&backlog)) {
+            return;
+        }
+        // A retry that waits in the link's queue delays newer entries, whose timeouts then add further retries.
+        if self.is_customer()
+            && backlog.has_backups
+            && self.carry_schedule.is_retry(&backlog)
+            && !self.check_timer(self.link.get_grant_time(TrafficClass::Message))
+        {
             return;
         }
         let build_run = |max_bytes| {
