@@ -132,6 +132,11 @@ impl Link {
         self.channel.is_relayed()
     }
 
+    /// Returns whether this node has a few direct links, and to fewer than half of the voters.
+    pub fn is_in_mesh(&self) -> bool {
+        self.get_routing_topology().is_mesh()
+    }
+
     /// Returns the neighbors whose messages take far more airtime than an honest voter's. A source address
     /// can be forged, so this must not affect signed traffic.
     pub fn get_flooders(&self) -> &[PeerId] {

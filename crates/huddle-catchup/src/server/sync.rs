@@ -213,10 +213,10 @@ impl SyncServer {
         plan: Option<&Plan>,
     ) -> bool {
         // Over several hops, ordering takes so long that the unordered events alone can cost more than a checkpoint.
-        let is_relayed = context.link.is_relayed();
+        let is_multi_hop = context.link.is_relayed() || context.link.is_in_mesh();
         // No checkpoint starts while one is pending, and the journal after the next would have grown as much.
         let pending_height = context.store.get_pending_state().map(|(checkpoint, ..)| checkpoint.height);
-        let keeps_checkpoint = is_relayed
+        let keeps_checkpoint = is_multi_hop
             && plan.is_some_and(|plan| {
                 plan.checkpoint.is_some_and(|index| {
                     plan.is_started || Some(self.checkpoints[index].get_height()) == pending_height
@@ -230,7 +230,7 @@ impl SyncServer {
         let live_gap =
             Gap { height, first_height: height, held: Default::default(), buffer_start: demand.buffer_start };
         let live_bytes =
-            if is_relayed { live_gap.iter_entries(shared).map(|(_, entry)| entry.byte_count).sum() } else { 0 };
+            if is_multi_hop { live_gap.iter_entries(shared).map(|(_, entry)| entry.byte_count).sum() } else { 0 };
         let is_busy =
             shared.journal.iter_live_events().any(|event| !event.body().payload.is_empty()) || ledger.needs_blocks();
         let bytes_per_voter = if is_busy { CHECKPOINT_BYTES_PER_VOTER.0 } else { CHECKPOINT_BYTES_PER_VOTER.1 };

@@ -25,6 +25,12 @@ impl Topology {
         self.neighbor_count <= MAX_SPARSE_NEIGHBOR_COUNT
     }
 
+    pub fn is_mesh(self) -> bool {
+        self.medium == Medium::Unicast
+            && self.neighbor_count <= MAX_MESH_LINK_COUNT
+            && 2 * self.neighbor_count < self.voter_count
+    }
+
     /// Returns whether some voter may well be out of range.
     pub fn has_hidden_voters(self) -> bool {
         if self.medium == Medium::Broadcast {
