@@ -291,7 +291,7 @@ impl Engine {
     }
 
     /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it. Returns false if the
-    /// join cannot be judged yet, in which case no later entry may get a nonce.
+    /// join is refused or cannot be judged yet, in which case no later entry may get a nonce.
     pub(super) fn queue_join(&mut self) -> bool {
         self.recovery.attestation.is_join_refused = false;
         let Some(join) = self.local.join.clone() else { return true };
@@ -327,6 +327,8 @@ impl Engine {
             Err(rejection) => {
                 self.withdraw_requests_of_refused_join(rejection);
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
+                // An entry that preceded a later `Join` would keep it from executing.
+                return false;
             }
         }
         true

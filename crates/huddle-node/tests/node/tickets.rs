@@ -7,6 +7,7 @@ use huddle_node::types::{
     VendorIdentity,
 };
 
+use crate::stalls::wait_for_engine;
 use crate::support::{Device, LOOPBACK_UNICAST, await_with_timeout, open_transport, wait_for_phase};
 
 pub fn get_issuer() -> SecretKey {
@@ -50,6 +51,22 @@ pub fn open_vendor_stall() -> (Device, Invite, Device) {
     let code = till.node.open_stall(&issue_vendor_identity()).unwrap().create_stall_code().unwrap();
     customer.node.add_ticket(issue_ticket(0)).unwrap();
     (till, code, customer)
+}
+
+/// Bug 913.
+#[tokio::test]
+async fn moved_customer_whose_join_was_refused_pays_with_a_new_ticket() {
+    let (till, code, mut customer) = open_vendor_stall();
+    let revocation = TicketRevocation::sign(issue_ticket(0).ticket.key, &get_issuer());
+    till.get_group().update(|engine, now| engine.submit_revocation(now, &revocation)).unwrap();
+    wait_for_engine(&till.get_group(), |engine, _| engine.is_ticket_blocked(&revocation.key)).await;
+    wait_for_phase(&submit_purchase(&customer, &code, "refused"), Phase::Halted).await;
+
+    customer.node.close();
+    std::fs::remove_dir_all(customer.directory.path().join("state")).unwrap();
+    customer.restart_node(LOOPBACK_UNICAST);
+    customer.node.add_ticket(issue_ticket(1)).unwrap();
+    complete_purchase(&customer, &code, "paid").await;
 }
 
 #[tokio::test]
