@@ -22,8 +22,10 @@ fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
     world.users.iter().filter_map(|user| get_status(user.device)).collect()
 }
 
+/// `delete_last_copy` counts, because its user consents to the loss.
 fn has_store_loss(world: &World, group: GroupIndex) -> bool {
-    world.groups[group].members.iter().any(|&user| world.users[user].has_lost_store)
+    world.history.groups_with_lost_copy.contains(&group)
+        || world.groups[group].members.iter().any(|&user| world.users[user].has_lost_store)
 }
 
 /// Returns whether more voters lack an intact store than a quorum or a renewal replaces (`docs/protocol/recovery.md`).

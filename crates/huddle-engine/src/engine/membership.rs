@@ -324,6 +324,8 @@ impl Engine {
             }
             Err(_) if self.use_fallback_invite() => return self.queue_join(),
             Err(rejection) if self.get_own_account().is_some() => self.cancel_rejoin(&Error::Refused(rejection.into())),
+            // A voter may hold that entry, and it opens the account whatever this admission is.
+            Err(_) if self.has_acceptable_pending_join() => {}
             Err(rejection) => {
                 self.withdraw_requests_of_refused_join(rejection);
                 self.halt("join_rejected", format!("the group refuses the join: {rejection}"));
@@ -332,6 +334,12 @@ impl Engine {
             }
         }
         true
+    }
+
+    fn has_acceptable_pending_join(&self) -> bool {
+        self.outbox.iter_operations(self.get_final_nonce()).any(|operation| {
+            matches!(operation, Operation::Join(join) if self.ledger.check_join(&self.key, &join.admission).is_ok())
+        })
     }
 
     /// Gives the pending join the first of `admissions` that the ledger accepts, and returns whether there is one.

@@ -181,3 +181,23 @@ fn split_among_all_does_not_get_the_result_of_a_split_among_some_after_a_restore
     let request = Request::SplitAmongAll { total: 300, reference: String::new() };
     assert_ne!(complete_split(&mut network, request), Some(position));
 }
+
+/// Bug 879: a voter holds the first `Join`, so the group admits the newcomer whatever the second invite is.
+#[test]
+fn used_invite_does_not_halt_a_newcomer_whose_earlier_join_is_pending() {
+    let mut network = Network::form_group(2);
+    let used_invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.add_device(Disk::default(), |config, store, now| {
+        huddle_engine::Engine::join(config, store, &used_invite, "", now)
+    });
+    network.wait_for_phase(2, Phase::Voting);
+    network.run_for(Duration::from_secs(5));
+    network.start_member();
+    network.run_without_devices(&[2], 3);
+    let (group, key) = (used_invite.genesis.compute_group_id(), derive_key(3).get_public_key());
+    let admission = Admission::from_invite(&group, &key, used_invite.secret.as_ref().unwrap());
+    network.devices[3].engine.leave(network.now).unwrap();
+    network.devices[3].engine.rejoin(network.now, "", admission).unwrap();
+    network.run_for(Duration::from_secs(20));
+    assert_eq!(network.devices[3].engine.get_status(network.now).fault, None);
+}
