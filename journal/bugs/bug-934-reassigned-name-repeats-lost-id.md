@@ -7,3 +7,4 @@
 - **Mitigation.** The manual tells scripts to pass an `@id` or a key. An intact store answers `submission_id_conflict`.
 - **Possible fix.** The command could look up the id with each other account as the payee before it submits. That does not scale to splits. A tag of the id alone
   would cover all requests, but changes the format.
+- **Test.** `a_lost_id_does_not_pay_the_next_holder_of_its_payees_name`, expected to fail.

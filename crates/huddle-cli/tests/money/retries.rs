@@ -125,6 +125,31 @@ async fn an_id_that_only_the_store_held_is_refused_after_the_store_is_damaged_an
 }
 
 #[tokio::test]
+#[should_panic(expected = "bug 934")]
+async fn a_lost_id_does_not_pay_the_next_holder_of_its_payees_name() {
+    let network = Network::start().await;
+    let [mut ann, ben, cy] = network.form_group(["Ann", "Ben", "Cy"]).await;
+    let store_path = ann.data_directory.join(format!("groups/{}.redb", ann.wait_for_status(|_| true).await.group_id));
+    ann.process.kill().await.unwrap();
+    let backup = std::fs::read(&store_path).unwrap();
+    let mut ann = network.start_phone("Ann").await;
+    ann.run_line("pay Ben 5 --id rent").await;
+    let expected_balance = ann.run_line("balance").await["final"].take();
+    for (phone, name) in [(&ben, "Bob"), (&cy, "Ben")] {
+        phone.run_line("leave").await;
+        let invite = ann.run_line("invite").await["invite"].take();
+        phone.run_line(format!("join {} --name {name}", invite.as_str().unwrap())).await;
+        phone.wait_for_status(|status| status.phase == Phase::Voting).await;
+    }
+    ann.process.kill().await.unwrap();
+    std::fs::write(&store_path, backup).unwrap();
+    let ann = network.start_phone("Ann").await;
+    ann.wait_for_status(|status| status.phase == Phase::Voting && status.is_current).await;
+    ann.run_line("pay Ben 5 --id rent").await;
+    assert_eq!(ann.run_line("balance").await["final"], expected_balance, "bug 934");
+}
+
+#[tokio::test]
 async fn no_group_is_the_default_while_a_store_does_not_open() {
     let network = Network::start().await;
     let [mut ann] = network.form_group(["Ann"]).await;
