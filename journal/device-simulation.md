@@ -30,13 +30,26 @@ The first 3,000 seeds ran before most fixes of version 5, and 111 failed.
 | 3 | An id paid at two stalls | 871, new |
 
 It did not find 103, whose fix landed before the fault for old devices did, nor 153, 730, 801, 802 or 804, for which the workload or the check came later or is absent.
-The new bugs are 870 to 878 in [bugs/](bugs). Most of them took thousands of seeds.
+The new bugs are 870 to 877 and 879 in [bugs/](bugs); the report numbered 878 was bug 830. Most of them took thousands of seeds.
+
+## The last runs
+
+Each used new seeds, on 8 threads of a shared 32-core machine.
+
+| Commit | Seeds | Time | Failed | Cause |
+| --- | --- | --- | --- | --- |
+| 5dc9c4c | 1,000,000 to 1,009,999 | 316 s | 3 | The oracle: two sales that a new store showed after their refund, and a crash inside `retire_device` |
+| 4ebcb7b | 2,000,000 to 2,009,999 | 232 s | 2 | Bug 879, and a stall that stopped after `delete_last_copy`, which now counts as a store loss |
+| a9774e2 | 3,000,000 to 3,009,999 | 221 s | 0 | |
+
+The last run had 12,051 crashes at a sync. It compared 9,255 settlements exactly, 10,583 exited with 3, and 2,593 were skipped because a file might hold a payment that no
+client had seen. Of 25,752 groups, 3,220 ended as stopped or abandoned. Bugs at one seed in 10,000 were still appearing in the run before, so more seeds will probably find more.
 
 ## Wrong guesses
 
 - **Random steps suffice.** Two seeded bugs escaped 300 seeds, because an id was seldom repeated right after a wipe. A store loss and an armed crash now choose a short plan for the same user.
 - **A device always says that its group is lost.** One that cannot sync says nothing. The oracle now also counts the lost stores against the documented bound.
-  About one group in seven ends as stopped, and is checked for safety only.
+  About one group in eight ends as stopped, and is checked for safety only.
 - **Every report is the product's.** The oracle was wrong about a withdrawn id that a deleted store had paid, a founder that deletes an empty group,
   an invite that another simulated user had taken, and a leave that ends as `join_withdrawn`.
 
