@@ -1,6 +1,6 @@
 # Review of the tests that version 5 changed
 
-The test reviewer, a model, read every test that was changed or deleted from release 0.4.1 (`254cb2e`) to `e3d364f`, and wrote none of them.
+The test reviewer, a model, read every test that was changed or deleted from release 0.4.1 (`254cb2e`) to `bd0f27a`, and wrote none of them.
 The rule: a test keeps its fault sequence, limits, timing, workload and seed, and only an outdated expectation is replaced, by one as strict.
 
 Verdicts are **as strict**, **justified** (weaker, but justified) and **weaker**. "Restored" marks what the reviewer added back; each restored check passes.
@@ -62,6 +62,7 @@ Tests that only gained cases, and expected failures that now pass unchanged, are
 | --- | --- | --- |
 | `leaving.rs`, `last_copy.rs` | As strict | Same faults. The protection no longer expires, and the woken voter must also pay. |
 | Expected failures of bugs 229, 275, 278 and 279 | Justified | Same faults and sweeps, with the device rule in place of a lapse. After the crash of 278 the till offers the refund, but does not make it unasked. |
+| `late_sale_is_refunded_once_...`, new in version 5 | Justified | Its outage now starts after the refund is submitted, because a seller out of range no longer submits one (bug 931). |
 | node `stalls.rs`, `stall_chain.rs` | As strict | A statement must name all earlier stalls. The expected failure of bug 288 became `lost_stall_needs_no_file`. |
 | `ticket_file/tests.rs`: cases moved to `migration` and `device_store` | As strict | |
 | `failed_write_of_either_file_costs_no_value` (deleted) | Weaker, restored | No test failed a draw's commit: `failed_commit_of_a_draw_costs_no_value`. |
@@ -74,6 +75,17 @@ Tests that only gained cases, and expected failures that now pass unchanged, are
 | `missing_statements.rs` | As strict | Each old case remains, as a refusal or a stale source. |
 | Flow attribution and member payments (deleted); new amounts for accomplices and charge-backs | Justified | The code is gone. `double_draws.rs` checks conservation and who may bear a dispute. |
 | Subtotal sheets in `control_totals.rs` | Weaker, restored | Ten sheets were dropped, two of them with subtotals. Orders that resemble totals now need control totals. |
+
+## Seeded simulations
+
+Two tests that passed in 0.4.1 fail on their seeds now, and the system was not fixed. The reviewer could not restore them.
+
+| Tests | Verdict | Reason |
+| --- | --- | --- |
+| `backfill_keeps_up_with_sleeping_members_at_peak_load` | Weaker | Its seed changed from 1 to 2, and seed 1 is an expected failure of bug 120. Its author measured 5 of 8 seeds failing, and 4 in 0.4.1. |
+| The campaign's scenario of 40 members | Weaker | Same seed and limit, but an expected failure of bug 426: 397 s against 90 s. Its author measured 3 of 10 seeds failing, and 1 in 0.4.1, so a regression is not excluded. |
+| `latency_limits.rs` | Justified | `walk_up` may also miss its latency limit, as in 0.4.1. All 16 seeds now run, where the first miss ended the test. |
+| `forged_source.rs` | As strict | Same limit, on 16 seeds. |
 
 ## Reproduction scripts
 
@@ -111,4 +123,5 @@ These exemptions remain. The counts are from the same 1,000 seeds.
 - `settlement` skipped 260 of 2,307 collections for entries that no device showed, accepts any exit status 3, and exempts a stall that no collected device knew (bug 803).
 - `tickets` checked only the upper bound for 841 of 1,770 customers.
 - `late_sales` takes lateness from the product, so it cannot notice a late sale that is shown as timely. The engine's tests cover that.
+- Three exemptions came after those counts, and are justified: an attempted retirement and `delete_last_copy` count as store losses, and a sale that is first seen after its refund is not served.
 - `finality` compares the state and position, not the reason. `membership` accepts any rejected join.
