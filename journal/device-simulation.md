@@ -41,8 +41,9 @@ Each used new seeds, on 8 threads of a shared 32-core machine.
 | 5dc9c4c | 1,000,000 to 1,009,999 | 316 s | 3 | The oracle: two sales that a new store showed after their refund, and a crash inside `retire_device` |
 | 4ebcb7b | 2,000,000 to 2,009,999 | 232 s | 2 | Bug 879, and a stall that stopped after `delete_last_copy`, which now counts as a store loss |
 | a9774e2 | 3,000,000 to 3,009,999 | 221 s | 0 | |
+| a9774e2 | 4,000,000 to 4,007,999 | 162 s | 0 | |
 
-The last run had 12,051 crashes at a sync. It compared 9,255 settlements exactly, 10,583 exited with 3, and 2,593 were skipped because a file might hold a payment that no
+The first run at a9774e2 had 12,051 crashes at a sync. It compared 9,255 settlements exactly, 10,583 exited with 3, and 2,593 were skipped because a file might hold a payment that no
 client had seen. Of 25,752 groups, 3,220 ended as stopped or abandoned. Bugs at one seed in 10,000 were still appearing in the run before, so more seeds will probably find more.
 
 ## Wrong guesses
