@@ -13,9 +13,23 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
 - Once, two reads of a rejected refund differed in `order_number`.
 - The wallet's closing statement does not list declined shares.
+- A confirmation of a copy outlasts its sender's store. If every keeper is wiped, leavers neither hand over again nor refuse `delete`; one run lost 380 entries of history that way.
+- `--discard-last-copy` on a voter that is out of range can also remove a stall's only vote, and its warning names only the log.
+- An archive is never `unsynced`, so after a move with a backup that lacks an id, `buy --id` may pay it again at the vendor's new stall.
+- A vendor that has only archives stays `STALE` under `settle --ended-at`.
+- A staff device without a vote that is killed within about 250 ms of showing a timely sale marks it as late after its restart. It refunds nothing.
+- A vote to dissolve survives a leave if its account rejoins before the roster removes it.
+- A newcomer whose payment was withdrawn as `invite_used` gets `unknown_submission` for that id after it joins with a valid invite.
+- `balance` shows the credit limit as spendable in `join_withdrawn`.
+- The wallet's notice for `withdrawn_request` speaks of a restored backup, also on an old device.
 
 ## Hangs and refusals
 
+- A former member's rejoin with a used invite returns to `left` with no reason in the status.
+- If every voter has lost its store and a joiner's invite pins a later checkpoint, the restored voter shows `renewal_needs_all_voters` for good.
+- Wrong repair symbols under forged addresses may make every peer a suspect, as invalid events did (950).
+- Seeds that their tests do not run miss the limits of 960 (seed 12: 2.2 s) and 961 (seed 11: 30.5 s).
+- On `shared_unicast`, repeated ids were once still pending 4 s after a dissolution.
 - A purchase that got `not_synced` on a full disk once had the reason `store_restored` after a restart, with no restore. Forty engine runs did not repeat it.
 - `delete` of a dissolved stall does not wait for customers that still fetch their history.
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
