@@ -13,6 +13,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
 - Once, two reads of a rejected refund differed in `order_number`.
 - The wallet's closing statement does not list declined shares.
+- A backup that lacks one turn, and restarts twice out of range, omits that turn's entries from `submitted-entries` (970).
 - A confirmation of a copy outlasts its sender's store. If every keeper is wiped, leavers neither hand over again nor refuse `delete`; one run lost 380 entries of history that way.
 - `--discard-last-copy` on a voter that is out of range can also remove a stall's only vote, and its warning names only the log.
 - An archive is never `unsynced`, so after a move with a backup that lacks an id, `buy --id` may pay it again at the vendor's new stall.

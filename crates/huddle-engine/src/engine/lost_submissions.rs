@@ -75,9 +75,12 @@ impl Engine {
             return false;
         }
         let unknown_end = self.local.unknown_entries_end;
-        let is_unreported = (is_suspect || unknown_end > 0) && self.report.head.length < self.ledger.log().length();
+        let redone_end = self.recovery.redone_end_nonce;
+        let is_unreported = (is_suspect || unknown_end > 0 || redone_end.is_some())
+            && self.report.head.length < self.ledger.log().length();
         // An archive never becomes current, and its pages say so.
         self.has_unknown_entries()
+            || redone_end.is_some_and(|end| self.get_final_nonce() < end) && !self.is_current()
             || !self.is_archive() && !self.has_complete_history()
             || self.find_history_gap().unwrap_or(self.report.head.length) < unknown_end
             || !self.is_current() && (is_unreported || self.signer.is_replaced())

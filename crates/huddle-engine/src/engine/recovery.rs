@@ -21,6 +21,8 @@ pub(super) struct Recovery {
     pub salted_entry: Option<Operation>,
     pub has_ordered_entry: bool,
     pub attestation: Attestation,
+    /// The nonce after the entries of an event that this run took from the rollback counter, if the outbox lacked them.
+    pub redone_end_nonce: Option<huddle_types::Nonce>,
 }
 
 impl Recovery {
@@ -52,8 +54,8 @@ impl Engine {
 
     /// Stops calling the ledger current until the order shows that it is, because this process has not run for a while.
     pub(super) fn expire_freshness(&mut self) {
-        let Recovery { is_ready, target_length, .. } = self.recovery;
-        self.recovery = Recovery { is_ready, target_length, ..Recovery::default() };
+        let Recovery { is_ready, target_length, redone_end_nonce, .. } = self.recovery;
+        self.recovery = Recovery { is_ready, target_length, redone_end_nonce, ..Recovery::default() };
         self.report.mark_outdated();
         (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
     }

@@ -113,6 +113,13 @@ impl Engine {
             if index == 0 {
                 self.local.last_event = Some(event.to_ref());
                 self.save_local_state();
+                // A backup that lacks exactly this turn matches the counter too, and its entries may be final elsewhere.
+                let final_nonce = self.get_final_nonce();
+                let outbox_end = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
+                self.recovery.redone_end_nonce = event.body().payload.items.iter().find_map(|item| {
+                    let huddle_types::Item::Own(entries) = item else { return None };
+                    Some(entries.first_nonce + entries.operations.len() as Nonce).filter(|&end| end > outbox_end)
+                });
             }
             self.store.append_event(&event);
             self.insert_stored_event(event)?;

@@ -300,3 +300,24 @@ fn till_lists_every_sale_and_refund_after_a_discard() {
     let (positions, error) = list_positions(till, Engine::read_sales, true);
     assert_eq!((positions.len(), error.is_none(), positions), (2, true, expected));
 }
+
+#[test]
+fn backup_that_lacks_one_turn_hides_its_submitted_entries_until_that_turn_is_ordered() {
+    let mut network = Network::form_group(4);
+    network.complete_transfer(3, "kept", 0, 5);
+    network.run_for(Duration::from_secs(30));
+    let backup = network.devices[3].disk.store.create_copy();
+    let counter = network.devices[3].disk.counter.clone();
+    let idle_counter = counter.to_bytes();
+    network.submit_transfer(3, "lost", 0, 60);
+    while counter.to_bytes() == idle_counter {
+        network.run_for(Duration::from_millis(1));
+    }
+    network.replace_device(3, crate::network::Disk { store: backup, counter: counter.create_copy() });
+    let query = huddle_engine::PageQuery { cursor: u64::MAX, limit: 1, is_descending: true };
+    let engine = &network.devices[3].engine;
+    assert_eq!(engine.get_metrics().counters["engine_redone_commits"], 1);
+    assert!(matches!(engine.read_submitted_entries(query), Err(huddle_engine::Error::LogUnavailable { .. })));
+    network.wait_until(3, |engine| engine.read_submitted_entries(query).is_ok());
+    assert_eq!(network.devices[3].engine.read_submitted_entries(query).unwrap().entries[0].amount, Some(60));
+}
