@@ -1,21 +1,32 @@
-//! Tests of the engine's recovery from faults, on the simulator.
+//! Tests of the engine's recovery from faults and attacks, on the simulator. They form one binary, so that they run in parallel.
 
 mod airtime;
+mod backfill;
 mod bridges;
+mod campaign;
+mod catch_up;
+mod chain_flood;
 mod convergence;
 mod customers;
 mod departures;
+mod flood;
+mod forged_source;
 mod freshness;
+mod hidden_forks;
 mod latency_limits;
+mod message_flood;
 mod one_way;
 mod quorum;
 mod restarts;
 mod restores;
+mod slow_cpu;
 mod slow_disks;
 mod storage;
 mod submissions;
 mod suspension;
 mod sync;
+mod sync_only;
+mod unicast;
 
 use std::time::Duration;
 

@@ -119,7 +119,7 @@ fn merged_results_equal_one_campaign_and_may_not_overlap() {
 
 #[test]
 fn scenario_7200394_converges() {
-    let scenario = Scenario::parse(include_str!("../../../scenarios/stuck/7200394.toml"), &[]).unwrap();
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/stuck/7200394.toml"), &[]).unwrap();
     for seed in (scenario.seed..).take(12) {
         let report = huddle_bench::sim::run_scenario(&Scenario { seed, ..scenario.clone() }).unwrap();
         assert!(report.is_clean(), "{report}");
