@@ -133,6 +133,13 @@ pub enum LinkEvent {
         /// The plaintext.
         payload: Vec<u8>,
     },
+    /// A frame between a customer and this stall. Anyone with the stall's code can send one.
+    Customer {
+        /// The neighbor that sent it.
+        peer: PeerId,
+        /// The plaintext.
+        frame: Vec<u8>,
+    },
     /// A neighbor's symbol of a blob.
     Symbol {
         /// The neighbor.

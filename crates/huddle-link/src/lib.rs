@@ -1,12 +1,13 @@
 //! One group's link layer, with no I/O.
 //!
-//! [`Link`] encrypts datagrams, estimates the channel and schedules the airtime of three services:
+//! [`Link`] encrypts datagrams, estimates the channel and schedules the airtime of four services:
 //!
 //! | Service | Reach | Reliability |
 //! | --- | --- | --- |
 //! | Gossip frames | One hop | Best effort |
 //! | Control messages | One hop or several | Best effort: callers retry |
 //! | Blobs | One hop | Rateless: callers order more symbols |
+//! | A stall's customer frames ([`CustomerLink`]) | One hop, without the group key | Best effort: customers retry |
 //!
 //! The group key is the only authentication here. Any member can put any [`MemberId`] on a message, and anyone can
 //! replay a datagram, so callers sign what matters and handle duplicates.
@@ -14,6 +15,7 @@
 mod api;
 pub mod blob;
 mod channel;
+mod customer;
 mod directory;
 mod fair_queue;
 mod fountain;
@@ -28,6 +30,7 @@ mod seal;
 
 pub use api::*;
 pub use channel::GUARANTEED_FRACTION;
+pub use customer::{CustomerInput, CustomerLink};
 pub use inspector::Inspector;
 pub use link::Link;
 pub use peer_table::PeerTable;

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId, Transmit};
+use huddle_types::{ChannelEstimate, Destination, GroupId, Instant, Medium, PeerId, Transmit};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::api::*;
 use crate::blob::{BlobSender, Symbol};
 use crate::channel::{ChannelEstimator, ProbeHeader, Topology};
+use crate::customer::{CustomerInput, CustomerLink};
 use crate::directory::{Directory, Identity};
 use crate::fair_queue::FairQueue;
 use crate::fragment::{self, Reassembler};
@@ -31,6 +32,9 @@ const MAX_QUEUED_MESSAGES: usize = 8;
 /// By this time the sender of a waiting message has retried.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Stands for this node among the senders of customer frames.
+const OWN_PEER: PeerId = PeerId(u64::MAX);
+
 /// The copies of one message, each with its encoded packet.
 struct QueuedMessage {
     queued_at: Instant,
@@ -46,6 +50,8 @@ pub struct Link {
     medium: Medium,
     max_payload_bytes: usize,
     cipher: Cipher,
+    /// `None` unless the group is a stall.
+    customer_link: Option<CustomerLink>,
     rng: Xoshiro256PlusPlus,
     channel: ChannelEstimator,
     router: Router,
@@ -80,6 +86,7 @@ impl Link {
             medium: config.medium,
             max_payload_bytes: config.max_payload_bytes,
             cipher: Cipher::new(&config.group_key),
+            customer_link: None,
             channel: ChannelEstimator::new(now, config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
@@ -179,7 +186,16 @@ impl Link {
                 true
             }
             Err(error) => {
+                // Customers are no members, so their frames count as another group's traffic.
                 self.channel.record_foreign(now, peer, datagram);
+                match self.customer_link.as_mut().map(|link| link.handle_datagram(now, peer, datagram)) {
+                    None | Some(CustomerInput::Foreign) => {}
+                    Some(CustomerInput::Incomplete) => return true,
+                    Some(CustomerInput::Frame(frame)) => {
+                        self.events.push_back(LinkEvent::Customer { peer, frame });
+                        return true;
+                    }
+                }
                 match error {
                     OpenError::Truncated => self.statistics.drops.malformed += 1,
                     OpenError::UnknownVersion => self.statistics.drops.unknown_version += 1,
@@ -236,6 +252,30 @@ impl Link {
         }
         // On unicast media the answers to pulls can be most of a voter's frames.
         self.send_train_if_due(destination, if self.is_broadcast() { class } else { TrafficClass::Turn });
+        Ok(())
+    }
+
+    /// Makes this link exchange frames with the customers of the stall `group`.
+    pub fn enable_customer_frames(&mut self, group: &GroupId) {
+        self.customer_link = CustomerLink::new(group, self.max_payload_bytes, self.next_packet_id).ok();
+    }
+
+    /// Sends a frame to customers at once, if [`Self::enable_customer_frames`] was called. The caller limits the rate.
+    pub fn send_customer_frame(
+        &mut self,
+        now: Instant,
+        destination: Destination,
+        frame: &[u8],
+    ) -> Result<(), LinkError> {
+        self.run_maintenance(now);
+        let destination = self.resolve_destination(destination);
+        let Some(link) = &mut self.customer_link else { return Ok(()) };
+        for payload in link.seal_frame(frame, self.channel.get_delivery_ratio())? {
+            self.channel.record_foreign(now, OWN_PEER, &payload);
+            self.statistics.sent_count += 1;
+            self.statistics.sent_bytes += payload.len() as u64;
+            self.transmits.push_back(Transmit { destination, payload });
+        }
         Ok(())
     }
 

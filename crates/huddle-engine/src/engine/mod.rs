@@ -321,6 +321,7 @@ impl Engine {
             LinkEvent::Symbol { peer, symbol } => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_symbol(context, peer, &symbol))?
             }
+            LinkEvent::Customer { .. } => {}
             LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Tests of links that talk through the radio model in virtual time.
 
 mod blobs;
+mod customers;
 mod estimation;
 mod frames;
 mod messages;
