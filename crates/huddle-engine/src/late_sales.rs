@@ -23,7 +23,7 @@ use crate::Barrier;
 const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
 /// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
 /// staff have seen such a sale for a moment at most, so the next run judges it again.
-const UNSHOWN_SALES: Table<(), Vec<(Position, u32)>> = Table::new("engine.unshown_sales");
+const UNSHOWN_SALES: Table<(), (Vec<SaleDeadline>, Option<ClockReading>)> = Table::new("engine.unshown_sales");
 /// The references of the price codes that this device has created.
 const OWN_PRICE_REFERENCES: Table<String, ()> = Table::new("engine.own_price_references");
 
@@ -32,6 +32,22 @@ const REFUND_DELAY_MS: u64 = 300_000;
 /// More than the distinct deadlines that purchases can have at one time.
 const MAX_AWAITED_COUNT: usize = 1024;
 const REFUND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+type SaleDeadline = (Position, u32);
+
+/// The group's clock and this device's wall clock at one moment.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ClockReading {
+    clock_s: i64,
+    wall_time_ms: TimestampMs,
+}
+
+impl ClockReading {
+    /// Returns the group's clock at `now_ms`, unless the wall clock was set back.
+    fn extrapolate(self, now_ms: TimestampMs) -> Option<i64> {
+        Some(self.clock_s.saturating_add((now_ms.checked_sub(self.wall_time_ms)? / 1000).cast_signed()))
+    }
+}
 
 /// What happens to a late sale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +84,8 @@ pub(crate) struct Role {
     pub is_restored: bool,
     /// The group's clock by its own wall clock, if it is a voter. Otherwise it knows only the clocks of blocks.
     pub voter_clock_s: Option<i64>,
+    /// Its wall clock.
+    pub wall_time_ms: TimestampMs,
 }
 
 /// Call [`Self::stage_commit`] at the start of each commit, and [`Self::finish_commit`] once that has succeeded.
@@ -82,6 +100,8 @@ pub(crate) struct LateSales {
     /// How many of those the running commit holds.
     staged_count: usize,
     has_unshown_row: bool,
+    /// The reading that the earlier run stored with its unshown sales.
+    stored_reading: Option<ClockReading>,
     /// The block whose clock gives the latest reading of the present time, and when this device executed it.
     reference_block: Option<(u32, Instant)>,
     retry_at: Instant,
@@ -100,8 +120,9 @@ impl LateSales {
             was_current: false,
             is_from_earlier_run: true,
         };
-        let unshown_sales = stored_sales.iter().flatten().map(load_sale).collect();
-        Ok(Self { states, unshown_sales, has_unshown_row: stored_sales.is_some(), ..Self::default() })
+        let unshown_sales = stored_sales.iter().flat_map(|(sales, _)| sales).map(load_sale).collect();
+        let (has_unshown_row, stored_reading) = (stored_sales.is_some(), stored_sales.and_then(|(_, reading)| reading));
+        Ok(Self { states, unshown_sales, has_unshown_row, stored_reading, ..Self::default() })
     }
 
     /// Makes this device the seller of the order with this `price`, from the next commit on.
@@ -191,14 +212,20 @@ impl LateSales {
         }
         (self.staged_count, self.has_unshown_row) = (self.unshown_sales.len(), !self.unshown_sales.is_empty());
         let row = Vec::from_iter(self.unshown_sales.iter().map(|sale| (sale.position, sale.deadline_s)));
+        // Without a vote, only the wall clock tells a device for how long it was stopped.
+        let continued_clock_s = self.stored_reading.and_then(|reading| reading.extrapolate(role.wall_time_ms));
+        let earlier_run_clock_s = role.voter_clock_s.or(continued_clock_s
+            .map(|clock_s| self.estimate_clock_s(now).map_or(clock_s, |estimate_s| estimate_s.max(clock_s))));
+        let clock_s = role.voter_clock_s.or_else(|| self.estimate_clock_s(now));
+        let reading =
+            clock_s.max(earlier_run_clock_s).map(|clock_s| ClockReading { clock_s, wall_time_ms: role.wall_time_ms });
         match self.has_unshown_row {
-            true => store.put_row(&UNSHOWN_SALES, &(), &row),
+            true => store.put_row(&UNSHOWN_SALES, &(), &(row, reading)),
             false => store.delete_row(&UNSHOWN_SALES, &()),
         }
-        let clock_s = role.voter_clock_s.or_else(|| self.estimate_clock_s(now));
-        // Without a vote, a device cannot tell for how long it was stopped.
-        let is_late = |sale: &&UnshownSale| {
-            clock_s > Some(sale.deadline_s.into()) || sale.is_from_earlier_run && role.voter_clock_s.is_none()
+        let is_late = |sale: &&UnshownSale| match sale.is_from_earlier_run {
+            true => earlier_run_clock_s.is_none_or(|clock_s| clock_s > sale.deadline_s.into()),
+            false => clock_s > Some(sale.deadline_s.into()),
         };
         for sale in self.unshown_sales.iter().filter(is_late) {
             let is_seller = sale.is_own_price.unwrap_or(role.is_sole_till);

@@ -184,6 +184,7 @@ impl Engine {
             is_payee: self.order.own_account == self.ledger.genesis().get_takings_account(),
             is_restored: self.signer.is_restored,
             voter_clock_s: self.read_voter_clock_s(),
+            wall_time_ms: self.get_wall_time_ms(),
         };
         self.late_sales.stage_commit(self.now, role, &mut self.store)
     }

@@ -3,6 +3,7 @@
 //! No sale that the seller showed as timely, or accepted, is refunded automatically.
 
 use huddle_engine::{EntryView, LateSaleView, PageQuery};
+use huddle_types::SecretKey;
 
 use super::*;
 
@@ -185,6 +186,30 @@ fn sale_that_a_crash_keeps_from_being_shown_is_late_after_the_restart() {
     stall.network.now += Duration::from_secs(90);
     stall.restart_till(disk, 0);
     assert!(!stall.get_late_lunch(0).is_refund_automatic);
+}
+
+#[test]
+fn staff_device_without_a_vote_that_crashes_after_showing_a_sale_judges_it_by_the_time_of_its_restart() {
+    for (stopped_s, skew_ms, is_late) in [(2, 0, false), (90, 0, true), (2, -TWO_HOURS_MS, true)] {
+        let bearer = BearerTicket::issue(Default::default(), 5000, KeySeed([7; 32]), &SecretKey::from_seed([1; 32]));
+        let wallet = Arc::new(Wallet { tickets: Mutex::new(vec![HeldTicket::new(bearer)]), ..Wallet::default() });
+        let mut stall = Stall { network: crate::stall::open_stall(), customer: 3, wallet };
+        stall.add_customer(Disk::default(), 0);
+        stall.complete_purchase("first", FIRST_AMOUNT);
+        stall.sign_lunch(Some(1));
+        while stall.find_lunch(1).is_none() {
+            stall.network.run_for(Duration::from_millis(5));
+        }
+        assert_eq!(stall.find_lunch(1).unwrap().late_sale, None);
+        let disk = stall.network.devices[1].disk.create_copy();
+        stall.network.devices.truncate(1);
+        stall.network.run_for(Duration::from_secs(stopped_s));
+        stall.network.add_device(disk, |config, store, now| Engine::open(skew_clock(config, skew_ms), store, now));
+        stall.network.run_for(Duration::from_secs(5));
+        let late_sale = stall.find_lunch(1).unwrap().late_sale;
+        assert_eq!(late_sale.is_some(), is_late, "stopped_s = {stopped_s}, skew_ms = {skew_ms}");
+        assert!(!late_sale.is_some_and(|late| late.is_refund_automatic));
+    }
 }
 
 #[test]
