@@ -34,12 +34,11 @@ The reader's detection of rows inside quotes stays, because `settle` and `reissu
 | A total that is numbered like an order, without control totals | An order of that amount |
 | Two vendor files joined without a line break or a byte order mark (718), without `--expected-count` | One vendor named `TacosBeer` |
 | A short GBK file that is valid UTF-8 (554), without `--encoding` | The UTF-8 file of those letters |
-| `ė` in Windows-1257 (554), without `--encoding` | `ë` in Windows-1252, which earlier releases accept. The command names the assumption. |
 
 Each has an option that states the missing fact. Requiring those options always would refuse the other input too.
 
 The design referee, a model, found three exceptions. [The count does not detect a join](bugs/bug-718-concatenated-header-issued-as-vendor.md#verdict) if the second file has a header, so a name that ends in `name` is now refused.
-[The last case has a fix](bugs/bug-554-guessed-code-page-garbles-names.md#verdict), which is not built: copying the bytes would make the output invalid UTF-8, and a refusal would reject Western files that work today. And the table lacks order files that are joined without a line break: `50` and `30` issue 5,030.00 unless control totals are given.
+`ė` in Windows-1257, which has the byte of `ë` in Windows-1252, was in this table, but [the output can keep that byte](bugs/bug-554-guessed-code-page-garbles-names.md#fourth-fix). And the table lacks order files that are joined without a line break: `50` and `30` issue 5,030.00 unless control totals are given.
 
 `--encoding` now prevails over valid UTF-8 for multibyte code pages. For single-byte ones it does not: their text is almost never valid UTF-8 by
 chance, so there the option is the mistake, and obeying it would sign `CafÃ©`.

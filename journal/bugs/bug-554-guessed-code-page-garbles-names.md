@@ -35,3 +35,12 @@ The tester of the CSV fixes, a model, found two more.
 - A GBK file that is valid UTF-8 has the bytes of the most common correct input. Refusing it would refuse all UTF-8 beyond ASCII that has no byte order mark.
 - `ė` has a safe refusal, which vendor names already get. It also has a fix that refuses nothing: an order's text is only copied, so the output could keep the input's bytes and code page.
   The case is open because the output is always UTF-8 and `Zoë` must be accepted.
+
+## Fourth fix
+
+An order file that is not UTF-8 and has the byte of `ë` or `ė` is now written in its own code page, without a byte order mark, so the spreadsheet that saved it shows the
+same letters. `reissue` rewrites such a list likewise. Every other output stays UTF-8, and `--encoding` always gives UTF-8.
+
+- **Rejected.** A refusal rejects Western files that earlier releases accept. Refusing only files without another Western letter still garbles `Eglė Müller`.
+- **Cost.** A program that reads such an output as UTF-8 fails at that byte, until the command gets `--encoding windows-1252`.
+- **Tests.** `lithuanian_order_without_an_encoding_is_unchanged_or_refused` passes, and `ticket_list_keeps_an_unknown_code_page_until_the_encoding_is_named` is new.

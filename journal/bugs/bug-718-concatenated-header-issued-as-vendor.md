@@ -25,3 +25,4 @@ The lines `name`, `Pizza`, `Tacos` followed directly by `name`, `Beer` issued `T
 at the cost of names such as `Nickname`. With another header no rule can.
 
 Such a name is now refused. With another header and no byte order mark, the join stays undetectable.
+`vendor_file_with_another_header_that_is_joined_without_a_line_break_is_refused` is expected to fail.

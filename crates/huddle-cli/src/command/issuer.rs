@@ -14,7 +14,7 @@ use super::context::Context;
 use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_unambiguous_text};
+use crate::spreadsheet::{COPY_ONLY_LETTER, Row, Sheet, escape_text, is_unambiguous_text};
 
 const AMOUNT_COLUMN: &str = "amount";
 
@@ -177,22 +177,12 @@ impl<'a> Issuer<'a> {
         let units = self.currency.list_units();
         let unit_characters = units.concat();
         self.options.encoding.read_sheet(path, AMOUNT_COLUMN, &units, |sheet| {
-            let check_encoding = |extra_letters: &str| {
-                sheet.check_encoding(|column_name, cell| {
-                    is_unambiguous_text(
-                        cell,
-                        if column_name == AMOUNT_COLUMN { &unit_characters } else { extra_letters },
-                    )
-                })
-            };
-            // Only Windows-1257 has another Latin letter at this byte, and the text of an order is not signed.
-            check_encoding("ë")?;
-            if check_encoding("").is_err() {
-                eprintln!(
-                    "{} is not UTF-8, and is read with \"ë\". For \"ė\", pass --encoding windows-1257.",
-                    path.display()
-                );
-            }
+            sheet.check_encoding(|column_name, cell| {
+                is_unambiguous_text(
+                    cell,
+                    if column_name == AMOUNT_COLUMN { &unit_characters } else { COPY_ONLY_LETTER },
+                )
+            })?;
             parse_sheet(sheet)
         })
     }
@@ -256,7 +246,7 @@ impl<'a> Issuer<'a> {
             let value = [self.currency.format_amount(amounts[index]), self.currency.code().to_owned()];
             copy_cells(row).into_iter().chain(value).chain(issue_row(index))
         });
-        write_file(output_file, encode_sheet(&header, rows))?;
+        write_file(output_file, sheet.encode_copy(&header, rows))?;
         let total: i128 = amounts.iter().copied().map(i128::from).sum();
         let text = format!(
             "Issued {} for {} rows to {}.",

@@ -15,7 +15,7 @@ use super::output::build_error;
 use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
 use super::settle::staleness::{compute_earliest_fresh_time, describe_lost_stall, describe_stale_source};
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
-use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
+use crate::spreadsheet::{COPY_ONLY_LETTER, Sheet, escape_text, is_unambiguous_text};
 
 #[derive(clap::Args)]
 struct LostTicket {
@@ -109,7 +109,7 @@ impl ReissueCommand {
         flock(&lock_file, FlockOperation::LockExclusive)?;
         let directory_lock = lock_parent_directory(&self.tickets_file);
         let (sheet, tickets) = self.encoding.read_sheet(&self.tickets_file, "ticket", &[], |sheet| {
-            sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
+            sheet.check_encoding(|_, cell| is_unambiguous_text(cell, COPY_ONLY_LETTER))?;
             ensure!(
                 sheet.header.number == 1,
                 sheet.header.build_error("the file is rewritten, so remove the rows above this header")
@@ -228,7 +228,7 @@ fn append_row(sheet: &Sheet, row_index: usize, replacement: &ReplacementTicket) 
         }
     }
     let escape_cells = |cells: &Vec<String>| cells.iter().map(|cell| escape_text(cell)).collect::<Vec<_>>();
-    Ok(encode_sheet(
+    Ok(sheet.encode_copy(
         &escape_cells(&sheet.header.cells),
         sheet.rows.iter().map(|row| &row.cells).chain([&cells]).map(escape_cells),
     ))

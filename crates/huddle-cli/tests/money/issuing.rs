@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use huddle_types::{BearerTicket, DirectVerifier, TopUp};
 
 use crate::common::Network;
-use crate::support::Operator;
+use crate::support::{CsvRow, Operator};
 
 const ISSUE_TICKETS: &str = "issuer ticket --csv orders.csv --output tickets.csv --key issuer.key";
 
@@ -110,7 +110,10 @@ async fn issue_encoded_row(
     if output.exit_code != 0 {
         return Err(output.stderr);
     }
-    let name = operator.read_csv("output.csv")[0]["name"].clone();
+    // As a spreadsheet on the input's system reads it: by its byte order mark, or else in that system's code page.
+    let text = encoding.decode(&std::fs::read(operator.get_path("output.csv")).unwrap()).0.into_owned();
+    let row: CsvRow = csv::Reader::from_reader(text.as_bytes()).deserialize().next().unwrap().unwrap();
+    let name = row["name"].clone();
     std::fs::remove_file(operator.get_path("output.csv")).unwrap();
     Ok(name)
 }
@@ -194,10 +197,31 @@ async fn gbk_name_that_is_also_valid_utf8_is_unchanged_or_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 554")]
 async fn lithuanian_order_without_an_encoding_is_unchanged_or_refused() {
     let result = issue_encoded_row(&Operator::create().await, "ticket", WINDOWS_1257, "Eglė;5").await;
     assert!(result.ok().is_none_or(|name| name == "Eglė"), "bug 554");
+}
+
+#[tokio::test]
+async fn ticket_list_keeps_an_unknown_code_page_until_the_encoding_is_named() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    operator.write_file("orders.csv", WINDOWS_1257.encode("name;amount\nEglė Müller;50\nRenė;30\n").0);
+    operator.run_text(ISSUE_TICKETS).await;
+    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    stall.vendor.run_line(format!("statement --output {}", operator.get_path("Tacos.json").display())).await;
+    let read_rows = |expected_encoding| {
+        let bytes = std::fs::read(operator.get_path("tickets.csv")).unwrap();
+        let (text, encoding, _) = WINDOWS_1257.decode(&bytes);
+        assert_eq!(encoding, expected_encoding);
+        Vec::<CsvRow>::from_iter(csv::Reader::from_reader(text.as_bytes()).deserialize().map(Result::unwrap))
+    };
+    for (row, options) in read_rows(WINDOWS_1257).iter().zip(["", "--encoding windows-1257"]) {
+        read_rows(WINDOWS_1257);
+        let files = "--key issuer.key --statements Tacos.json --tickets tickets.csv";
+        operator.run_text(format!("issuer reissue {} --accept-stale {files} {options}", row["ticket_key"])).await;
+    }
+    let names = Vec::from_iter(read_rows(UTF_8).iter().map(|row| row["name"].clone()));
+    assert_eq!(names, ["Eglė Müller", "Renė", "Eglė Müller", "Renė"]);
 }
 
 #[tokio::test]
@@ -274,6 +298,18 @@ async fn vendor_files_that_are_joined_without_a_line_break_are_refused() {
     }
     operator.write_file("names.csv", "name\nDim Sum\nBeer\n");
     operator.run_text(format!("{line} --expected-count 2")).await;
+}
+
+/// The files `name`, `Pizza`, `Tacos` and `stall`, `Beer` have, when joined, the bytes of a list with `Tacosstall`.
+#[tokio::test]
+#[should_panic(expected = "bug 718")]
+async fn vendor_file_with_another_header_that_is_joined_without_a_line_break_is_refused() {
+    let operator = Operator::create().await;
+    operator.write_file("names.csv", ["name\nPizza\nTacos", "stall\nBeer\n"].concat());
+    operator
+        .run_command("issuer vendor --csv names.csv --output vendors.csv --key issuer.key --expected-count 3")
+        .await;
+    assert!(!operator.get_path("vendors.csv").exists(), "bug 718");
 }
 
 #[tokio::test]
