@@ -160,6 +160,11 @@ impl Genesis {
         self.is_v5() && self.get_takings_account().is_some() && !self.extension.can_ticket_holders_vote
     }
 
+    /// Returns whether customers can pay with a [`crate::SaleRequest`], which needs no account.
+    pub fn accepts_sale_requests(&self) -> bool {
+        self.restricts_ticket_value()
+    }
+
     /// Returns whether a payment to `payee` may draw on tickets.
     pub fn accepts_draws_for(&self, payee: AccountId) -> bool {
         !self.restricts_ticket_value() || self.get_takings_account() == Some(payee)

@@ -24,6 +24,9 @@ mod purchase;
 mod record;
 mod rejection;
 mod roster;
+mod sale;
+mod sale_result;
+mod stall_code;
 mod text;
 mod text_form;
 mod ticket;
@@ -57,6 +60,14 @@ pub use purchase::{Purchase, PurchaseTerms};
 pub use record::{EntryRecord, FundingSource, LogRecord, Position, RecordBody};
 pub use rejection::Rejection;
 pub use roster::{AccountId, Epoch, Frontier, MAX_VOTERS, OrderingState, Roster, Sequence, Voter, VoterId, get_quorum};
+pub use sale::{
+    DrawAuthorization, IndexEntry, IndexHead, IndexedDraw, IndexedSale, PaymentSource, PurchaseId, PurchaseTag,
+    SaleDraw, SaleId, SaleRecord, SaleRefund, SaleRequest, SaleTerms, SourceFingerprint, SourceGrant,
+};
+pub use sale_result::{
+    IndexMark, ResultShare, ResultSubject, RosterDigest, SaleReceipt, SaleResult, SealedResult, SourceStatus, VoterKeys,
+};
+pub use stall_code::{CustomerCode, ExchangeKey, StallCode};
 pub use text::{InvalidText, Memo, Name, Text};
 pub use text_form::TextFormError;
 pub use ticket::{

@@ -26,22 +26,31 @@ fn compute_ticket_digest(key: &PublicKey, currency: &Currency, value: Amount) ->
     Hash::compute("huddle/ticket", &(key, currency, value))
 }
 
+pub(crate) fn compute_draw_digest(
+    ticket_key: &PublicKey,
+    group: &GroupId,
+    account_key: &PublicKey,
+    range: Range<Amount>,
+) -> Hash {
+    Hash::compute("huddle/draw", &(ticket_key, group, account_key, range.start, range.end))
+}
+
+pub(crate) fn compute_offset_limit(value: Amount) -> Amount {
+    value.saturating_mul(4)
+}
+
 impl Ticket {
     /// Returns the end of the offsets that draws may cover.
     ///
     /// No offset is signed twice. Value that comes back to the ticket is spent at offsets from `value` on, so that an
     /// unused or refunded signature never makes a [`DoubleDrawProof`] against an honest holder.
     pub fn get_offset_limit(&self) -> Amount {
-        self.value.saturating_mul(4)
+        compute_offset_limit(self.value)
     }
 
     /// Returns whether `issuer` signed this ticket.
     pub fn verify(&self, verifier: &dyn Verifier) -> bool {
         verifier.verify(&self.issuer, &compute_ticket_digest(&self.key, &self.currency, self.value), &self.signature)
-    }
-
-    fn compute_draw_digest(&self, group: &GroupId, account_key: &PublicKey, start: Amount, end: Amount) -> Hash {
-        Hash::compute("huddle/draw", &(self.key, group, account_key, start, end))
     }
 }
 
@@ -69,7 +78,7 @@ impl BearerTicket {
     /// The holder must durably record `range.end` first, and never sign any part of the range for another group or
     /// account, even if this draw is rejected: the two signatures would be a [`DoubleDrawProof`].
     pub fn sign_draw(&self, group: &GroupId, account_key: &PublicKey, range: Range<Amount>) -> Draw {
-        let digest = self.ticket.compute_draw_digest(group, account_key, range.start, range.end);
+        let digest = compute_draw_digest(&self.ticket.key, group, account_key, range.clone());
         let signature = self.seed.to_secret_key().sign(&digest);
         Draw { ticket: self.ticket.clone(), range: SignedRange { start: range.start, end: range.end, signature } }
     }
@@ -104,7 +113,7 @@ impl SignedRange {
 
     /// Returns whether this is a nonempty part of `ticket` that its holder signed over to `account_key` in `group`.
     pub fn verify(&self, ticket: &Ticket, group: &GroupId, account_key: &PublicKey, verifier: &dyn Verifier) -> bool {
-        let digest = ticket.compute_draw_digest(group, account_key, self.start, self.end);
+        let digest = compute_draw_digest(&ticket.key, group, account_key, self.start..self.end);
         self.start < self.end
             && self.end <= ticket.get_offset_limit()
             && verifier.verify(&ticket.key, &digest, &self.signature)
