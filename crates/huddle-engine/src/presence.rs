@@ -1,8 +1,9 @@
 //! Whether ordering makes progress, and which voters count as missing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_types::Instant;
+use huddle_types::{Instant, VoterId};
 
 /// Ordering counts as stalled once work has waited this long without progress.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -14,6 +15,29 @@ const STALLED_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(8);
 /// How long after a stall a node may still lack entries that the group has ordered meanwhile.
 const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
+/// A silence grows by this fraction between two pings, so 9 of them fall into the second half of the idle timeout.
+const PING_INTERVAL_FRACTION: f64 = 0.085;
+
+/// Schedules the relayed pings that tell a voter out of direct range from one that has left. They start at half of the idle
+/// timeout, and their interval grows with the silence.
+#[derive(Default)]
+pub(crate) struct RangePings {
+    pinged_at: BTreeMap<VoterId, Instant>,
+}
+
+impl RangePings {
+    /// Returns when to ping `voter`, which was last heard at `heard_at`.
+    pub fn get_ping_time(&self, voter: VoterId, heard_at: Instant, voter_count: usize) -> Instant {
+        match self.pinged_at.get(&voter).filter(|&&pinged_at| pinged_at > heard_at) {
+            Some(&pinged_at) => pinged_at + (pinged_at - heard_at).mul_f64(PING_INTERVAL_FRACTION),
+            None => heard_at + IDLE_TIMEOUT_PER_VOTER * voter_count as u32 / 2,
+        }
+    }
+
+    pub fn record_ping(&mut self, now: Instant, voter: VoterId) {
+        self.pinged_at.insert(voter, now);
+    }
+}
 
 pub(crate) struct Progress {
     is_waiting: bool,

@@ -9,7 +9,7 @@ use huddle_types::{Instant, Item, Medium, Roster, Voter, VoterId};
 
 use super::Engine;
 use crate::message::Message;
-use crate::presence::STALL_TIMEOUT;
+use crate::presence::{RangePings, STALL_TIMEOUT};
 use crate::silence::SilenceDetector;
 
 /// How long the successor may be silent before it is pinged: a base plus a term per voter, up to a maximum. The pings
@@ -36,6 +36,7 @@ pub(super) struct Monitor {
     ping_count: u32,
     silence_timeout: Duration,
     detector: SilenceDetector,
+    range_pings: RangePings,
 }
 
 impl Monitor {
@@ -49,7 +50,7 @@ impl Monitor {
         let timeout = BASE_SILENCE_TIMEOUT + SILENCE_TIMEOUT_PER_VOTER * roster.voters.len() as u32;
         self.silence_timeout =
             timeout.min(MAX_SILENCE_TIMEOUT) - EARLY_PING_LEAD * own_index.map_or(0, |index| index as u32 % 2);
-        (self.silent_since, self.ping_count) = (now, 0);
+        (self.silent_since, self.ping_count, self.range_pings) = (now, 0, RangePings::default());
     }
 }
 
@@ -111,8 +112,39 @@ impl Engine {
         }
     }
 
+    /// Pings the voters that have left direct range and that no predecessor monitors, while a neighbor can relay that.
+    fn ping_distant_voters(&mut self) {
+        if self.progress.is_stalled(self.now) || self.dormancy.is_dormant() {
+            return;
+        }
+        let (voters, mut due_voters) = (&self.ledger.roster().voters, Vec::new());
+        for voter in voters.iter().filter(|voter| voter.key != self.key) {
+            // The neighbors' frames drive this check, so it needs no timer, and a node that hears nobody sends no ping.
+            if let Some(heard_at) = self.get_last_heard(voter)
+                && self.monitor.range_pings.get_ping_time(voter.id, heard_at, voters.len())
+                    <= self.gossip.get_last_frame_time()
+                && self.gossip.find_neighbor(voter.id).is_some()
+                && !self.ledger.accepts_silence_report(voter.id)
+            {
+                due_voters.push(*voter);
+            }
+        }
+        for voter in due_voters {
+            self.monitor.range_pings.record_ping(self.now, voter.id);
+            self.send_relayed_ping(&voter);
+        }
+    }
+
+    /// On a broadcast medium the ping is flooded, because the route to a voter that has just left direct range is stale.
+    fn send_relayed_ping(&mut self, voter: &Voter) {
+        let is_broadcast = self.medium == Medium::Broadcast;
+        let recipient = if is_broadcast { Recipient::All } else { Recipient::Member((&voter.key).into()) };
+        self.send_message(recipient, &Message::Ping(voter.id));
+    }
+
     pub(super) fn monitor_successor(&mut self) {
         self.announce_return();
+        self.ping_distant_voters();
         let successor = self.monitor.successor.filter(|voter| self.ledger.accepts_silence_report(voter.id));
         // A stalled group suspends nobody.
         let Some(successor) = successor.filter(|_| !self.progress.is_stalled(self.now)) else { return };
@@ -133,10 +165,11 @@ impl Engine {
                 let scheduled_silence = self.monitor.silence_timeout + ping_interval * self.monitor.ping_count;
                 self.monitor.silent_since = self.now.saturating_sub(scheduled_silence);
                 self.monitor.ping_count += 1;
-                let is_relayed = self.monitor.ping_count > NEIGHBOR_PING_COUNT || self.medium != Medium::Broadcast;
-                let recipient =
-                    if is_relayed { Recipient::Member((&successor.key).into()) } else { Recipient::Neighbors };
-                self.send_message(recipient, &Message::Ping(successor.id));
+                if self.monitor.ping_count > NEIGHBOR_PING_COUNT || self.medium != Medium::Broadcast {
+                    self.send_relayed_ping(&successor);
+                } else {
+                    self.send_message(Recipient::Neighbors, &Message::Ping(successor.id));
+                }
             }
         }
     }
@@ -190,10 +223,14 @@ impl Engine {
         // A summary names no sender and is not relayed. So an idle voter that is bound to no neighbor, because it has
         // signed no event or is out of direct range, stays as present as it last was for as long as the group is audible.
         let is_idle_group_audible = !self.progress.is_stalled(now) && self.gossip.get_last_frame_time() >= cutoff;
+        // So does a voter whose departure its predecessor would report, because that report wakes the group.
+        let has_monitor = |voter: &Voter| {
+            self.ledger.accepts_silence_report(voter.id) && self.get_roster_last_heard() >= Some(cutoff)
+        };
         let is_present = |voter: &Voter, heard_at: Instant| {
             heard_at >= cutoff
                 || is_idle_group_audible
-                    && self.gossip.find_neighbor(voter.id).is_none()
+                    && (self.gossip.find_neighbor(voter.id).is_none() || has_monitor(voter))
                     && heard_at >= self.progress.get_presence_cutoff(heard_at, voters.len())
         };
         let lost_key = self.find_lost_sole_voter();

@@ -262,6 +262,30 @@ fn idle_group_reports_missing_voters_only_while_they_are_out_of_range() {
 }
 
 #[test]
+fn idle_voter_that_moves_to_two_hops_is_missing_only_after_it_leaves() {
+    // The smaller rosters cannot suspend a voter, so no voter pings its successor there.
+    for member_count in [3, 4, 5, 7] {
+        let mut network = Network::form_group(member_count);
+        network.complete_transfer(0, "dinner", 1, 1);
+        network.complete_transfer(member_count - 1, "drinks", 1, 1);
+        network.run_for(Duration::from_secs(30));
+        let mover = member_count - 1;
+        for second in 0..180 {
+            network.run_with_filter(Duration::from_secs(1), |source, destination| {
+                source.max(destination) < mover || source.min(destination) == 1
+            });
+            for device in &network.devices {
+                let status = device.engine.get_status(network.now);
+                assert_eq!(status.missing_voters, [], "member_count={member_count}, second={second}");
+            }
+        }
+        network.run_with_filter(Duration::from_secs(90), |source, destination| source.max(destination) < mover);
+        let status = network.devices[0].engine.get_status(network.now);
+        assert_eq!(status.voter_count as usize - status.missing_voters.len(), mover, "member_count={member_count}");
+    }
+}
+
+#[test]
 fn stalled_group_reports_voters_that_have_signed_no_event() {
     let mut network = Network::form_group(3);
     network.run_for(Duration::from_secs(60));
