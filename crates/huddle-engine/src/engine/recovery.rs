@@ -5,6 +5,7 @@ use rand::RngExt;
 
 use super::Engine;
 use super::attestation::Attestation;
+use super::signing::REDONE_END_NONCE;
 use crate::Notification;
 
 #[derive(Default)]
@@ -21,7 +22,8 @@ pub(super) struct Recovery {
     pub salted_entry: Option<Operation>,
     pub has_ordered_entry: bool,
     pub attestation: Attestation,
-    /// The nonce after the entries of an event that this run took from the rollback counter, if the outbox lacked them.
+    /// The nonce after the entries of an event that was taken from the rollback counter, if the outbox lacked them.
+    /// It is stored until the node is current.
     pub redone_end_nonce: Option<huddle_types::Nonce>,
 }
 
@@ -127,6 +129,9 @@ impl Engine {
             self.recovery.is_fresh = true;
             self.report.mark_outdated();
             self.report.request_sync(self.now);
+        }
+        if self.is_current() && self.recovery.redone_end_nonce.take().is_some() {
+            self.store.delete_row(&REDONE_END_NONCE, &());
         }
         if self.recovery.is_fresh {
             self.advance_barriers();

@@ -23,6 +23,8 @@ const REDO_BYTES: usize = 4000;
 const HISTORY_PAGE_LENGTH: usize = 256;
 
 const UNMATCHED_SIGNER: Table<(), UnmatchedSigner> = Table::new("engine.unmatched_signer");
+/// Holds [`super::recovery::Recovery::redone_end_nonce`].
+pub(super) const REDONE_END_NONCE: Table<(), Nonce> = Table::new("engine.redone_end_nonce");
 
 /// The state of an only voter before it was opened with a counter that did not match. No renewal can give it a new id, so
 /// it continues from this state if it is opened with the matching counter again.
@@ -87,6 +89,7 @@ impl Engine {
         let (unverified, watermark) =
             counter.as_ref().map(|value| (value.unverified, value.watermark)).unwrap_or_default();
         let signer = self.signer.clone();
+        self.recovery.redone_end_nonce = self.store.get_row(&REDONE_END_NONCE, &())?;
         match self.signer.compare_counter(mark, unverified, watermark) {
             Opening::Intact => {}
             Opening::Redo => self.redo_events(counter.map_or_else(Vec::new, |value| value.events))?,
@@ -116,10 +119,14 @@ impl Engine {
                 // A backup that lacks exactly this turn matches the counter too, and its entries may be final elsewhere.
                 let final_nonce = self.get_final_nonce();
                 let outbox_end = final_nonce + self.outbox.iter_operations(final_nonce).count() as Nonce;
-                self.recovery.redone_end_nonce = event.body().payload.items.iter().find_map(|item| {
+                let end_nonce = event.body().payload.items.iter().find_map(|item| {
                     let huddle_types::Item::Own(entries) = item else { return None };
                     Some(entries.first_nonce + entries.operations.len() as Nonce).filter(|&end| end > outbox_end)
                 });
+                if let Some(end_nonce) = end_nonce.max(self.recovery.redone_end_nonce) {
+                    self.recovery.redone_end_nonce = Some(end_nonce);
+                    self.store.put_row(&REDONE_END_NONCE, &(), &end_nonce);
+                }
             }
             self.store.append_event(&event);
             self.insert_stored_event(event)?;

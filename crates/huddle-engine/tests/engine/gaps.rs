@@ -301,8 +301,8 @@ fn till_lists_every_sale_and_refund_after_a_discard() {
     assert_eq!((positions.len(), error.is_none(), positions), (2, true, expected));
 }
 
-#[test]
-fn backup_that_lacks_one_turn_hides_its_submitted_entries_until_that_turn_is_ordered() {
+/// Restores a backup that lacks only the turn with a payment, and restarts it `restart_count` more times out of range.
+fn check_backup_that_lacks_one_turn(restart_count: usize) {
     let mut network = Network::form_group(4);
     network.complete_transfer(3, "kept", 0, 5);
     network.run_for(Duration::from_secs(30));
@@ -314,10 +314,24 @@ fn backup_that_lacks_one_turn_hides_its_submitted_entries_until_that_turn_is_ord
         network.run_for(Duration::from_millis(1));
     }
     network.replace_device(3, crate::network::Disk { store: backup, counter: counter.create_copy() });
+    assert_eq!(network.devices[3].engine.get_metrics().counters["engine_redone_commits"], 1);
+    for _ in 0..restart_count {
+        network.run_with_filter(Duration::from_secs(2), |source, destination| source != 3 && destination != 3);
+        network.replace_device(3, network.devices[3].disk.create_copy());
+    }
     let query = huddle_engine::PageQuery { cursor: u64::MAX, limit: 1, is_descending: true };
-    let engine = &network.devices[3].engine;
-    assert_eq!(engine.get_metrics().counters["engine_redone_commits"], 1);
-    assert!(matches!(engine.read_submitted_entries(query), Err(huddle_engine::Error::LogUnavailable { .. })));
+    let page = network.devices[3].engine.read_submitted_entries(query);
+    assert!(matches!(page, Err(huddle_engine::Error::LogUnavailable { .. })));
     network.wait_until(3, |engine| engine.read_submitted_entries(query).is_ok());
     assert_eq!(network.devices[3].engine.read_submitted_entries(query).unwrap().entries[0].amount, Some(60));
+}
+
+#[test]
+fn backup_that_lacks_one_turn_hides_its_submitted_entries_until_that_turn_is_ordered() {
+    check_backup_that_lacks_one_turn(0);
+}
+
+#[test]
+fn backup_that_lacks_one_turn_hides_its_submitted_entries_across_restarts() {
+    check_backup_that_lacks_one_turn(2);
 }
