@@ -66,6 +66,7 @@ class StallCluster(Cluster):
         for node in nodes:
             node.run_command("save", ["statement", f"--output={directory}/{node.index}.json"])
         options = [f"--issuer={self._issuer}", f"--tickets={root}/tickets.csv", f"--vendors={root}/vendors.csv"]
+        options.append("--ended-at=2020-01-01T00:00Z")
         self.nodes[0].run_command(operation, ["settle", str(directory), *options])
 
     def _register_member(self, node: Node, group_id: str) -> None:

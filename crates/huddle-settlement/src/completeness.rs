@@ -78,6 +78,11 @@ impl Settlement {
             .collect()
     }
 
+    /// Returns whether a ticket has a leftover that a stall which no file names may have drawn.
+    pub fn has_provisional_leftovers(&self) -> bool {
+        !self.are_leftovers_final && self.currencies.iter().any(|book| book.totals.tickets.leftover > 0)
+    }
+
     /// Returns whether [`Self::list_incomplete_reasons`] is empty.
     pub fn is_complete(&self) -> bool {
         self.list_incomplete_reasons().is_empty()

@@ -53,7 +53,12 @@ impl Festival {
         self.save_statement(name).await;
     }
 
+    /// Settles an event that ended before every statement was saved.
     async fn run_settle(&self, options: &str) -> CommandOutput {
+        self.run_plain_settle(&format!("--ended-at 2020-01-01T00:00Z {options}")).await
+    }
+
+    async fn run_plain_settle(&self, options: &str) -> CommandOutput {
         let terms = format!("--issuer {} --tickets tickets.csv --vendors vendors.csv", self.operator.issuer);
         self.operator.run_command(format!("settle statements {terms} {options}")).await
     }
@@ -162,15 +167,15 @@ async fn leftovers_are_provisional_until_each_vendor_has_exported_after_the_even
     festival.open_stall().await;
     customer.run_line(festival.format_purchase("70").await).await;
     let option = format!("--ended-at {}", jiff::Timestamp::now());
-    assert!(festival.run_settle("--output interim").await.expect_text(0).contains("PROVISIONAL"));
+    assert!(festival.run_plain_settle("--output interim").await.expect_text(3).contains("PROVISIONAL"));
     assert_eq!(festival.operator.read_csv("interim/tickets.csv")[0]["leftover_state"], "provisional");
-    assert!(festival.run_settle(&option).await.expect_text(3).contains("STALE \"Bar\""));
+    assert!(festival.run_plain_settle(&option).await.expect_text(3).contains("STALE \"Bar\""));
 
     festival.close_stall("day2").await;
-    let report = festival.run_settle(&format!("{option} --json --output final")).await.expect_json(0);
+    let report = festival.run_plain_settle(&format!("{option} --json --output final")).await.expect_json(0);
     assert_eq!((get_totals(&report), &report["are_leftovers_final"]), ([8000, 0, 2000], &true.into()));
     assert_eq!(festival.operator.read_csv("final/tickets.csv")[0]["leftover_state"], "final");
-    assert!(festival.run_settle("--ended-at 2027-07-18T23:00").await.stderr.contains("UTC offset"));
+    assert!(festival.run_plain_settle("--ended-at 2027-07-18T23:00").await.stderr.contains("UTC offset"));
 }
 
 /// Bug 804.

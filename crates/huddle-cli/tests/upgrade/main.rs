@@ -60,7 +60,10 @@ impl Fixture {
             .await;
         let issuer = self.read_text("market/issuer.txt");
         let lists = "--tickets market/tickets.csv --vendors market/vendors.csv --decisions decisions.csv";
-        self.settle_archives(&format!("settle market/statements --issuer {issuer} {lists}")).await
+        self.settle_archives(&format!(
+            "settle market/statements --issuer {issuer} {lists} --ended-at 2020-01-01T00:00Z"
+        ))
+        .await
     }
 
     async fn settle_statements(&self) -> Value {

@@ -52,6 +52,7 @@ const tickets = await issueFromFile(
 const [adaTicket = "", boTicket = "", ...queueTickets] = tickets.codes;
 const vendors = await issueFromFile("vendor", ["name", "Tacos", "Coffee"], "--draw-limit=30");
 const fileOptions = ["--tickets", tickets.path, "--vendors", vendors.path];
+const endOptions = ["--ended-at", new Date().toISOString()];
 const transport = await startRadio();
 const [tacos, coffee, sam, ada] = [
   await openNewWallet("tacos", transport),
@@ -135,12 +136,12 @@ test("settlement pays each vendor its sales, and accuses nobody", async () => {
     await clickButton(staff, "Closing statement");
     paths.push(await downloadFile(staff, "Save the statement"));
   }
-  const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions);
+  const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions, ...endOptions);
   for (const line of [
     "Tacos 44.20",
     "Coffee 19.00",
     "replacement tickets 26.00",
-    "provisional 24.80",
+    "Leftover on tickets 24.80",
     "Overdrawn 0.00",
   ])
     assert.ok(output.replace(/ +/g, " ").includes(`${line} EUR`), output);

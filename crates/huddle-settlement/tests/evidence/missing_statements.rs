@@ -260,14 +260,24 @@ fn leftovers_are_final_only_if_each_vendor_exported_after_the_event() {
     assert!(!settle_files(&[&file], &unlisted_vendor_terms).are_leftovers_final);
 }
 
-/// The file is the same whether or not the second stall exists, so only `ended_at_ms` can reveal it.
+/// Bug 803. The file is the same whether or not the second stall exists.
 #[test]
-#[should_panic(expected = "bug 803")]
-fn stall_that_was_opened_after_the_last_export_makes_a_settlement_incomplete_by_default() {
+fn stall_that_was_opened_after_the_last_export_leaves_the_leftovers_provisional() {
     let file = close_group(&mut open_stall(0), FOUNDER);
+    let bearer = issue_ticket(0, 50);
+    spend_ticket(&mut open_stall(1), &bearer, FOUNDER);
+    let terms = Terms { issued_tickets: vec![bearer.ticket], ..create_vendor_terms() };
+    assert!(settle_files(&[&file], &terms).has_provisional_leftovers());
+}
+
+/// The till exports at the real time 1000, while its clock shows 3000. The event ends at 2000.
+#[test]
+#[should_panic(expected = "bug 971")]
+fn export_by_a_fast_clock_does_not_make_the_leftovers_final() {
+    let mut stall = open_stall(0);
+    close_group(&mut stall, FOUNDER);
+    let file = export_vendor_statement(&stall, &[], 3000);
     spend_ticket(&mut open_stall(1), &issue_ticket(0, 50), FOUNDER);
-    assert!(
-        !settle_files(&[&file], &create_vendor_terms()).is_complete(),
-        "bug 803: only the leftovers are provisional"
-    );
+    let settlement = settle_files(&[&file], &Terms { ended_at_ms: Some(2000), ..create_vendor_terms() });
+    assert!(!settlement.are_leftovers_final, "bug 971: the till's own clock dates its statement");
 }

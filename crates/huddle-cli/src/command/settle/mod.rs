@@ -36,8 +36,9 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
     huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv --output settlement\n\n\
-    The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, or \
-    a ticket is unlisted, blocked for an unknown cause or reissued twice; everything else is still settled.")]
+    The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, \
+    a ticket is unlisted, blocked for an unknown cause or reissued twice, or leftovers are provisional with --vendors; \
+    everything else is still settled.")]
 pub struct SettleCommand {
     /// Files from `huddle statement` or `huddle receipt`, or directories to search for *.json
     #[arg(required = true)]
@@ -57,7 +58,7 @@ pub struct SettleCommand {
     #[arg(long, value_name = "FILE", requires = "issuer")]
     tickets: Vec<PathBuf>,
     /// When the event ended, such as 2027-07-18T23:00+02:00. Each vendor then needs a statement that it saved afterwards;
-    /// until then the leftovers are provisional
+    /// until then the leftovers are provisional, and the exit status is 3
     #[arg(long = "ended-at", value_name = "TIME", value_parser = parse_time, requires = "vendors")]
     ended_at_ms: Option<TimestampMs>,
     #[command(flatten)]
@@ -102,7 +103,8 @@ impl SettleCommand {
         }
         progress_bar.finish_and_clear();
         context.output.print_value(&report, report.describe())?;
-        let is_complete = report.refused_files.is_empty() && report.settlement.is_complete();
+        let may_omit_stall = !terms.vendors.is_empty() && report.settlement.has_provisional_leftovers();
+        let is_complete = report.refused_files.is_empty() && report.settlement.is_complete() && !may_omit_stall;
         if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
 
@@ -255,7 +257,6 @@ impl Report {
 }
 
 fn describe_provisional_leftovers(settlement: &Settlement) -> Option<String> {
-    let has_leftover = settlement.currencies.iter().any(|book| book.totals.tickets.leftover > 0);
     let oldest = settlement.vendor_statements.iter().min_by_key(|each| each.exported_at_ms).map(|each| {
         format!(
             " The oldest last statement is that of \"{}\", saved at {}.",
@@ -263,7 +264,7 @@ fn describe_provisional_leftovers(settlement: &Settlement) -> Option<String> {
             format_age(each.exported_at_ms)
         )
     });
-    (has_leftover && !settlement.are_leftovers_final).then(|| {
+    settlement.has_provisional_leftovers().then(|| {
         format!(
             "The leftovers are PROVISIONAL: do not return them yet, because a stall that no file names may have drawn them. \
              They are final once the exit status is 0 with --vendors and --ended-at, or with --stalls if there is no vendor.{}",
