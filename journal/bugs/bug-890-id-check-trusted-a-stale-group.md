@@ -7,5 +7,7 @@
 - **Rejected.** Refusing whenever a history is incomplete. A customer who once tried a dead stall could then buy at none of its vendor's. So the refusal needs
   evidence of another store, and a restore on the same device is none, because its index is complete.
 - **Tests.** `money/moved_ids.rs`.
-- **Limits.** The HTTP API cannot tell a repeated id from a new one, so its clients read `unsynced` themselves. A device with only the key has no evidence until
+- **Later.** The check of a purchase moved into the node, so it covers HTTP and Kotlin, whose clients mark an id that they have just generated with `is_new_id`.
+  An archive that first opens without its rollback counter is from another device's backup, and stays `unsynced`.
+- **Limits.** A device with only the key has no evidence until
   the group answers, as in [bug 271](bug-271-deleted-id-executes-after-a-move.md).

@@ -40,6 +40,10 @@ pub struct StallPayment {
     /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
     #[serde(default)]
     pub timeout_s: Option<u32>,
+    /// Whether the client has just generated `id`, so that no other device can have used it. Otherwise the request fails
+    /// with `ambiguous_group` while another stall of the vendor is `unsynced`.
+    #[serde(default)]
+    pub is_new_id: bool,
 }
 
 /// The issuer's order to refuse a ticket.

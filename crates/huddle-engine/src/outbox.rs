@@ -126,6 +126,12 @@ impl Expiry {
     }
 }
 
+/// The requests of a store that have no result.
+pub struct OpenRequests {
+    submissions: Vec<Submission>,
+    withdrawals: Vec<Withdrawal>,
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     submissions: BTreeMap<SubmissionIndex, Submission>,
@@ -158,6 +164,24 @@ impl Outbox {
         outbox.saved_draw_ends = outbox.sent_draw_ends.clone();
         outbox.changed.clear();
         Ok(outbox)
+    }
+
+    pub fn export_open_requests(&self) -> OpenRequests {
+        OpenRequests {
+            submissions: self.submissions.values().filter(|each| each.client.is_some()).cloned().collect(),
+            withdrawals: self.withdrawals.iter_unresolved().map(|(_, withdrawal)| withdrawal.clone()).collect(),
+        }
+    }
+
+    /// Adds `requests` of another store, without their nonces.
+    pub fn import_open_requests(&mut self, requests: OpenRequests) {
+        requests.withdrawals.into_iter().for_each(|withdrawal| self.withdrawals.insert(withdrawal));
+        for mut submission in requests.submissions {
+            if let State::Signed { refusal, .. } = submission.state {
+                submission.state = refusal.map_or(State::Queued, State::Refused);
+            }
+            self.insert_submission(self.next_index, submission);
+        }
     }
 
     /// Adds a submission that has no nonce yet.

@@ -159,7 +159,9 @@ impl HuddleNode {
     /// `amount` must be its price and `reference` must be empty.
     ///
     /// `ticket` is the key of the only ticket to draw on. The purchase lapses after `timeout_s`: 5 to 600, or 60.
-    #[uniffi::method(default(ticket = None, timeout_s = None))]
+    /// Unless `is_new_id` says that the app has just generated `id`, the call fails with `ambiguous_group` while another
+    /// stall of the vendor is unsynced.
+    #[uniffi::method(default(ticket = None, timeout_s = None, is_new_id = false))]
     #[allow(clippy::too_many_arguments, reason = "Kotlin and Swift name their optional arguments")]
     pub fn pay_stall(
         &self,
@@ -170,9 +172,10 @@ impl HuddleNode {
         reference: String,
         ticket: Option<PublicKey>,
         timeout_s: Option<u32>,
+        is_new_id: bool,
     ) -> Result<HuddleGroup> {
         let (code, reference) = resolve_payment_code(code, amount, reference)?;
-        let options = PurchaseOptions { ticket, timeout_s };
+        let options = PurchaseOptions { ticket, timeout_s, is_new_id };
         self.0.pay_stall_with_options(&code, name, id, amount, reference, options).map_err(convert_error)?;
         self.get_group(code.genesis.compute_group_id())
     }

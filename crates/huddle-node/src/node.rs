@@ -225,12 +225,20 @@ impl Node {
         let context = &self.device.context;
         let new_path = context.directory.get_path(group_id, GroupFile::NewStore);
         create_private_file(&new_path).with_path(&new_path)?;
+        let requests = failed_group.as_ref().map(|group| group.read(|engine, _| Ok(engine.export_open_requests())));
+        let import_requests = |mut engine: Engine| match requests {
+            Some(Ok(requests)) => {
+                engine.import_open_requests(context.environment.read_monotonic(), requests).map(|()| engine)
+            }
+            _ => Ok(engine),
+        };
         // It holds the lock of the counter.
         failed_group.iter().for_each(|group| group.stop("the group was joined again"));
         let engine = Store::open_file(&new_path)
             .map_err(Into::into)
             .and_then(|store| add_counter(context, group_id, store))
             .and_then(|store| start_engine(config, store, context.environment.read_monotonic()))
+            .and_then(import_requests)
             .inspect_err(|_| {
                 _ = std::fs::remove_file(&new_path);
                 failed_group.iter().for_each(|group| _ = self.device.restart_group(group));

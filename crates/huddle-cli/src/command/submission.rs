@@ -181,7 +181,7 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
     Ok(())
 }
 
-pub fn build_unsynced_error(id: &SubmissionId, unsynced_id: GroupId, advice: &str) -> anyhow::Error {
+fn build_unsynced_error(id: &SubmissionId, unsynced_id: GroupId, advice: &str) -> anyhow::Error {
     let message = format!(
         "another device may have made submission {id} in group {unsynced_id:.8}, which has not caught up on this one; retry \
          once it has, or {advice}"

@@ -4,16 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption};
-use huddle_engine::{SubmissionId, TicketView};
+use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, Genesis, PaymentCode, PublicKey};
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PaymentCode, PublicKey};
 
 use super::context::{Context, GroupContext};
 use super::files::{build_hashed_file_name, create_directory, read_file, read_secret_argument, write_file};
 use super::format::format_table;
-use super::group_selection::{find_unsynced_group, get_vendor};
 use super::output::build_error;
-use super::submission::{SubmitOptions, TimeoutOption, build_unsynced_error, describe_unknown_outcome};
+use super::submission::{SubmitOptions, TimeoutOption, describe_unknown_outcome};
 
 /// Store and list prepaid tickets, and handle proofs that one was spent twice
 #[derive(clap::Subcommand)]
@@ -176,26 +175,11 @@ pub struct BuyCommand {
     submit: SubmitOptions,
 }
 
-/// Refuses a new `id` while another stall of the vendor of `genesis` cannot tell whether it has paid under that id.
-async fn check_id_at_unsynced_stalls(client: &Client, genesis: &Genesis, id: &SubmissionId) -> Result<()> {
-    let Some(vendor) = &genesis.extension.vendor else { return Ok(()) };
-    let (list, group_id) = (client.list_groups().await?, genesis.compute_group_id());
-    match find_unsynced_group(&list, group_id, |other| get_vendor(other) == Some(vendor.key)) {
-        Some(unsynced_id) if client.select_group(group_id).get_submission(id, Default::default()).await.is_err() => {
-            Err(build_unsynced_error(id, unsynced_id, "leave out --id for a new purchase"))
-        }
-        _ => Ok(()),
-    }
-}
-
 impl BuyCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let (client, genesis) = (context.connect_node()?, &self.code.invite.genesis);
         let amount =
             genesis.currency.parse_amount(&self.amount).map_err(|error| build_error("invalid_amount", error))?;
-        if let Some(id) = &self.submit.id {
-            check_id_at_unsynced_stalls(&client, genesis, id).await?;
-        }
         let build_payment = |id| StallPayment {
             id,
             code: self.code.to_string(),
@@ -204,6 +188,7 @@ impl BuyCommand {
             reference: self.memo,
             ticket: self.ticket,
             timeout_s: self.lapse_after_s,
+            is_new_id: self.submit.id.is_none(),
         };
         let preview = client.preview_code(&ScannedCode { code: self.code.to_string() }).await?;
         let accepted = self.submit.send_with_id(None, async |id| client.pay_stall(&build_payment(id)).await).await?;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::{Network, Phone};
 use crate::support::{Operator, start_customer};
@@ -70,5 +70,8 @@ async fn id_that_a_lost_stall_may_have_paid_from_another_device_is_refused_at_it
     let (ada, code) = (start_backup(&network, "Ada", true).await, staff.run_text(&["invite", "--stall"]).await);
     ada.run_line(format!("ticket add {}", issue_ticket().await)).await;
     assert_eq!(ada.expect_rejection(format!("buy {code} 5 --id lunch")).await, "ambiguous_group");
+    let payment = json!({ "id": "lunch", "code": code, "amount": 500 });
+    let error = ada.process.client().pay_stall(&serde_json::from_value(payment).unwrap()).await.unwrap_err();
+    assert_eq!(error.get_code(), "ambiguous_group");
     assert_eq!(ada.run_line(format!("buy {code} 5")).await["state"], "applied");
 }

@@ -125,7 +125,6 @@ async fn an_id_that_only_the_store_held_is_refused_after_the_store_is_damaged_an
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 934")]
 async fn a_lost_id_does_not_pay_the_next_holder_of_its_payees_name() {
     let network = Network::start().await;
     let [mut ann, ben, cy] = network.form_group(["Ann", "Ben", "Cy"]).await;
@@ -145,8 +144,8 @@ async fn a_lost_id_does_not_pay_the_next_holder_of_its_payees_name() {
     std::fs::write(&store_path, backup).unwrap();
     let ann = network.start_phone("Ann").await;
     ann.wait_for_status(|status| status.phase == Phase::Voting && status.is_current).await;
-    ann.run_line("pay Ben 5 --id rent").await;
-    assert_eq!(ann.run_line("balance").await["final"], expected_balance, "bug 934");
+    assert_eq!(ann.expect_rejection("pay Ben 5 --id rent").await, "submission_id_conflict");
+    assert_eq!(ann.run_line("balance").await["final"], expected_balance);
 }
 
 #[tokio::test]

@@ -195,3 +195,19 @@ async fn restored_archive_frees_no_spent_ticket_value() {
     let fixture = Fixture::unpack(&["v4.1-restored"]).await;
     assert_eq!(list_remaining_values(&fixture.0.start_phone("Rita").await).await, [1500]);
 }
+
+#[tokio::test]
+async fn archive_from_another_device_refuses_chosen_ids_at_its_vendors_new_stall() {
+    let fixture = Fixture::unpack(&["v4.1"]).await;
+    std::fs::remove_dir_all(fixture.0.directory.path().join("Cat.state")).unwrap();
+    let (sam, mut cat) = (fixture.0.start_phone("Sam").await, fixture.0.start_phone("Cat").await);
+    cat.process.kill().await.unwrap();
+    let cat = fixture.0.start_phone("Cat").await;
+    sam.run_json(&["stall", "reopen"]).await;
+    let ticket = fixture.run_command("issuer ticket 9 --key market/issuer.key").await.expect_text(0);
+    cat.run_json(&["ticket", "add", ticket.trim()]).await;
+    let code = create_stall_code(&sam).await;
+    cat.expect_error(&["buy", &code, "5", "--id", "after-the-backup"], "ambiguous_group").await;
+    cat.run_json(&["buy", &code, "5"]).await;
+    assert_eq!(sam.run_json(&["groups"]).await["unsynced"], Value::Null);
+}

@@ -135,7 +135,7 @@ export async function openPurchaseForm(code, preview, ticket) {
     }
     /** @type {Schemas["GroupSubmission"]} */
     const result = await attempts.sendAttempt((id) =>
-      fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket }),
+      fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket, is_new_id: true }),
     );
     return result.submission;
   };

@@ -145,7 +145,7 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
         (format!("{id} in {}: {details}", world.format_group(group)), world.groups[group].stall_code.clone());
     let result = world.call_node(device, name, arguments, |node| match (request, code) {
         (Request::Purchase { amount, reference, ticket, timeout_s, .. }, Some(code)) => {
-            let options = PurchaseOptions { ticket, timeout_s };
+            let options = PurchaseOptions { ticket, timeout_s, ..PurchaseOptions::default() };
             node.pay_stall_with_options(&code, &format!("user{user}"), id, amount, reference, options)
         }
         (request, _) => node.get_group(group_id)?.submit(id, request),

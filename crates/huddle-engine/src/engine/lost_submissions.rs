@@ -112,7 +112,10 @@ impl Engine {
             return None;
         }
         self.refuse_repeated_price_payments(entry);
-        let client = self.outbox.resolve_withdrawal(entry.tag);
+        let mut client = self.outbox.resolve_withdrawal(entry.tag);
+        if let Some(other) = client.take_if(|client| !self.has_same_accounts(client, entry)) {
+            self.save_id_conflict(other);
+        }
         if client.is_none() {
             self.store.put_row(&UNCLAIMED_ENTRIES, &entry.tag.0, &position);
         }
@@ -138,37 +141,56 @@ impl Engine {
 
     /// Returns the entry that executed `client` under a lost store.
     pub(super) fn find_unclaimed_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
-        let position = match self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_tag().0)? {
-            None if client.request.is_purchase() => {
-                self.store.get_row(&UNCLAIMED_ENTRIES, &client.compute_exact_tag().0)?
-            }
-            position => position,
-        };
-        let Some(position) = position else { return Ok(None) };
+        Ok(self.find_tagged_entry(client)?.filter(|(_, entry)| self.has_same_accounts(client, entry)))
+    }
+
+    /// Returns whether a lost store executed the id of `client` with other accounts in an otherwise equal request.
+    pub(super) fn has_lost_id_conflict(&self, client: &ClientRequest) -> StoreResult<bool> {
+        Ok(self.find_tagged_entry(client)?.is_some_and(|(_, entry)| !self.has_same_accounts(client, &entry)))
+    }
+
+    fn has_same_accounts(&self, client: &ClientRequest, entry: &EntryRecord) -> bool {
+        // An archive's tags cover the accounts.
+        self.is_archive() || client.has_accounts_of(&entry.operation, entry.account, &self.ledger)
+    }
+
+    /// Returns the entry of a lost store that has the tag of `client`.
+    pub(super) fn find_tagged_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
+        let tags = if self.is_archive() { client.compute_archive_tags().to_vec() } else { vec![client.compute_tag()] };
+        let mut positions = tags.iter().filter_map(|tag| self.store.get_row(&UNCLAIMED_ENTRIES, &tag.0).transpose());
+        let Some(position) = positions.next().transpose()? else { return Ok(None) };
         let record = self.store.get_record(position)?;
         let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
-        let is_collision = self
-            .restate_request(&entry.operation)?
-            .is_some_and(|request| request != client.request.clone().into_plain_form());
+        let is_collision = self.restate_request(&entry.operation)?.is_some_and(|request| {
+            request.erase_accounts() != client.request.clone().into_plain_form().erase_accounts()
+        });
         Ok((!is_collision).then(|| (position, entry.clone())))
     }
 
-    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it, with any accounts.
     pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
         match self.get_submission(&id) {
-            Err(Error::UnknownSubmission(_)) => {
-                Ok(self.find_unclaimed_entry(&ClientRequest { id, request })?.is_some())
-            }
+            Err(Error::UnknownSubmission(_)) => Ok(self.find_tagged_entry(&ClientRequest { id, request })?.is_some()),
             result => result.map(|_| true),
         }
     }
 
-    /// Completes submission `index` and returns true if a lost store executed its request.
+    /// Fails `client`, whose tag has a result already. A `Void` would give that tag a second one.
+    fn save_id_conflict(&mut self, client: ClientRequest) {
+        let code = Error::SubmissionIdConflict(client.id.clone()).get_code();
+        self.save_failure(client, code);
+    }
+
+    /// Completes submission `index` and returns true if a lost store executed an entry with its tag.
     pub(super) fn claim_entry(&mut self, index: SubmissionIndex) -> StoreResult<bool> {
         let Some(client) = self.outbox.get_request(index).cloned() else { return Ok(false) };
-        let Some((position, entry)) = self.find_unclaimed_entry(&client)? else { return Ok(false) };
-        self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
+        let Some((position, entry)) = self.find_tagged_entry(&client)? else { return Ok(false) };
         self.outbox.remove_submission(index);
+        if !self.has_same_accounts(&client, &entry) {
+            self.save_id_conflict(client);
+            return Ok(true);
+        }
+        self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
         let view = self.save_result(client, position, &entry)?;
         self.report.add_submission(self.now, view);
         Ok(true)

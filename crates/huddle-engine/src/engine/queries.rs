@@ -85,7 +85,8 @@ impl Engine {
         let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
         let available = self.ledger.compute_spendable_funds(&self.key, final_balance);
         let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
-        let can_pay = !is_unfetched && !self.is_archive() && !self.is_account_closed() && !self.ledger.is_dissolved();
+        let is_closed = self.is_account_closed() || self.is_cancelled_join() || self.ledger.is_dissolved();
+        let can_pay = !is_unfetched && !self.is_archive() && !is_closed;
         let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
         // A closed account can still be refunded, and a node whose radio is off does not hear of it.
         let is_current =

@@ -50,6 +50,9 @@ impl Engine {
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_archive()?;
         self.check_not_halted()?;
+        if self.has_lost_id_conflict(&client)? {
+            return Err(Error::SubmissionIdConflict(id));
+        }
         let mut intent = Intent::default();
         if self.find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
@@ -140,7 +143,7 @@ impl Engine {
             && self.can_judge_request(id, request)
             && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
             && self.find_unreported_purchase(request).is_none()
-            && matches!((self.find_submission(id), self.find_unclaimed_entry(&client)), (Ok(None), Ok(None)));
+            && matches!((self.find_submission(id), self.find_tagged_entry(&client)), (Ok(None), Ok(None)));
         if is_refused { Err(error) } else { Ok(()) }
     }
 

@@ -1,9 +1,10 @@
 //! A client's request, its tag, and how clients see each of its states.
 
-use huddle_types::{EntryRecord, EntryTag, Hash, Position, Rejection};
+use huddle_ledger::{Ledger, split_expense};
+use huddle_types::{AccountId, EntryRecord, EntryTag, Hash, Operation, PaymentRequest, Position, PublicKey, Rejection};
 use serde::{Deserialize, Serialize};
 
-use crate::{Request, SubmissionId, SubmissionState, SubmissionView};
+use crate::{Participant, Request, SubmissionId, SubmissionState, SubmissionView};
 
 /// What a client asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,16 +13,68 @@ pub(crate) struct ClientRequest {
     pub request: Request,
 }
 
+impl Request {
+    /// Replaces each key that [`ClientRequest::has_accounts_of`] compares with a constant.
+    pub(crate) fn erase_accounts(mut self) -> Self {
+        let erased = PublicKey([0; 32]);
+        match &mut self {
+            Self::Transfer { payee: key, .. }
+            | Self::Deposit { account: key, .. }
+            | Self::AppointHost { account: key }
+            | Self::RequestPayment { payer: key, .. } => *key = erased,
+            Self::Split { participants, .. } => participants.iter_mut().for_each(|each| each.account = erased),
+            _ => {}
+        }
+        self
+    }
+}
+
 impl ClientRequest {
-    /// Returns the tag by which the request's entry is found in the log after the store is lost. A purchase has the tag of
-    /// its transfer, so a repetition with another ticket or timeout is recognized too.
+    /// Returns the tag by which the request's entry is found in the log after the store is lost. It omits a purchase's
+    /// ticket and timeout, which a repetition may change. It also omits the accounts, which the entry names itself: a
+    /// repeated command selects another account if the name has passed to one.
     pub fn compute_tag(&self) -> EntryTag {
-        Self { id: self.id.clone(), request: self.request.clone().into_plain_form() }.compute_exact_tag()
+        self.hash_request(&self.request.clone().into_plain_form().erase_accounts())
     }
 
-    /// Returns the tag of the request with all its terms, which is the one that release 0.2 gave to a purchase.
-    pub fn compute_exact_tag(&self) -> EntryTag {
-        EntryTag(Hash::compute("huddle/submission", self).truncate())
+    /// Returns the tags that releases 0.3 to 0.4 and release 0.2 gave to the request.
+    pub fn compute_archive_tags(&self) -> [EntryTag; 2] {
+        [&self.request.clone().into_plain_form(), &self.request].map(|request| self.hash_request(request))
+    }
+
+    fn hash_request(&self, request: &Request) -> EntryTag {
+        EntryTag(Hash::compute("huddle/submission", &(&self.id, request)).truncate())
+    }
+
+    /// Returns whether `operation`, an entry of `sender` with this request's tag, names the request's accounts.
+    pub fn has_accounts_of(&self, operation: &Operation, sender: AccountId, ledger: &Ledger) -> bool {
+        let has_shares = |request: &PaymentRequest, total, participants: &[Participant]| {
+            let resolve = |each: &Participant| Some((ledger.find_account_id(&each.account)?, each.weight));
+            participants.iter().map(resolve).collect::<Option<Vec<_>>>().is_some_and(|weights| {
+                split_expense(sender, total, &weights, request.memo.clone()).is_ok_and(|own| own == *request)
+            })
+        };
+        let request = match operation {
+            Operation::Request(request) => Some(&**request),
+            Operation::Split(split) => Some(&split.request),
+            _ => None,
+        };
+        match (&self.request, operation) {
+            (Request::Transfer { payee, .. } | Request::Purchase { payee, .. }, _) => {
+                operation.as_transfer().is_none_or(|transfer| ledger.find_account_id(payee) == Some(transfer.payee))
+            }
+            (Request::Deposit { account, .. }, Operation::Deposit(deposit)) => deposit.payee == *account,
+            (Request::AppointHost { account }, Operation::AppointHost(id)) => {
+                ledger.find_account_id(account) == Some(*id)
+            }
+            (&Request::RequestPayment { payer, amount, .. }, _) => {
+                request.is_none_or(|request| has_shares(request, amount, &[Participant { account: payer, weight: 1 }]))
+            }
+            (Request::Split { total, participants, .. }, _) => {
+                request.is_none_or(|request| has_shares(request, *total, participants))
+            }
+            _ => true,
+        }
     }
 
     pub fn into_pending_view(self) -> SubmissionView {

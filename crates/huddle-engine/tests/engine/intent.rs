@@ -6,7 +6,7 @@ use huddle_engine::{Engine, Participant, Phase, Request, SubmissionState};
 use huddle_store::MemoryDisk;
 use huddle_types::PublicKey;
 
-use crate::network::{Network, derive_key};
+use crate::network::{Disk, Network, derive_key};
 
 const BEN: usize = 5;
 
@@ -52,8 +52,12 @@ fn form_group_with_ben() -> Network {
 }
 
 fn list_requests_that_name_ben() -> [Request; 5] {
-    let (key, reference) = (get_key(BEN), String::new());
-    let participants = [1, BEN].map(|index| Participant { account: get_key(index), weight: 1 }).into();
+    list_requests_that_name(BEN)
+}
+
+fn list_requests_that_name(member: usize) -> [Request; 5] {
+    let (key, reference) = (get_key(member), String::new());
+    let participants = [1, member].map(|index| Participant { account: get_key(index), weight: 1 }).into();
     [
         Request::Transfer { payee: key, amount: 10, reference: reference.clone() },
         Request::Deposit { account: key, amount: 10 },
@@ -103,6 +107,40 @@ fn repetition_gets_the_first_result_however_it_selects_the_payee() {
         assert_eq!(network.wait_for_reason(0, "lunch"), None);
     }
     assert_eq!(network.devices[BEN].engine.get_balance().final_balance, 10);
+}
+
+/// Bug 934.
+#[test]
+fn lost_id_with_another_account_is_a_conflict_and_with_the_same_one_a_repetition() {
+    for (member, is_submitted_before_catch_up) in [(BEN, false), (BEN, true), (2, false), (2, true)] {
+        let mut network = form_group_with_ben();
+        let backup = network.devices[0].disk.store.create_copy();
+        for (index, request) in list_requests_that_name_ben().iter().enumerate() {
+            network.submit_by_name(&index.to_string(), request, &[]).unwrap();
+            assert_eq!(network.wait_for_reason(0, &index.to_string()), None);
+        }
+        let counter = network.devices[0].disk.counter.create_copy();
+        let expected_members = Vec::from_iter(network.devices[0].engine.list_members().split_off(1));
+        network.replace_device(0, Disk { store: backup, counter });
+        if !is_submitted_before_catch_up {
+            network.run_for(Duration::from_secs(20));
+        }
+        let requests = list_requests_that_name(member).into_iter().enumerate();
+        let results =
+            Vec::from_iter(requests.map(|(index, each)| network.submit_by_name(&index.to_string(), &each, &[])));
+        network.run_for(Duration::from_secs(20));
+        for (index, result) in results.into_iter().enumerate() {
+            assert_eq!(result.is_ok(), member == BEN || is_submitted_before_catch_up);
+            let outcome = result.map_err(str::to_owned).and_then(|()| {
+                let view = network.devices[0].engine.get_submission(&index.to_string().parse().unwrap()).unwrap();
+                view.reason.map_or(Ok(view.state), Err)
+            });
+            let expected =
+                if member == BEN { Ok(SubmissionState::Applied) } else { Err("submission_id_conflict".into()) };
+            assert_eq!(outcome, expected, "{member} {is_submitted_before_catch_up} {index}");
+        }
+        assert_eq!(network.devices[0].engine.list_members()[1..], expected_members);
+    }
 }
 
 #[test]

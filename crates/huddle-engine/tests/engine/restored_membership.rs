@@ -443,6 +443,7 @@ fn leave_on_a_device_with_only_the_key_does_not_report_the_open_account_as_left(
     scenario.run_for(Duration::from_secs(30));
     assert_ne!(scenario.network.devices[0].engine.list_members()[MEMBER].state, MemberState::Left);
     assert_eq!(scenario.network.devices[MEMBER].engine.get_phase(), Phase::JoinWithdrawn);
+    assert_eq!(scenario.network.devices[MEMBER].engine.get_balance().spendable, 0);
     scenario.leave_count = 0;
     scenario.request_join();
     scenario.wait_for_phase(Phase::Voting);

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use huddle_engine::{Engine, Error as EngineError};
 use huddle_store::{Store, StoreError};
-use huddle_types::GroupId;
+use huddle_types::{Genesis, GroupId};
 
 use super::Device;
 use crate::context::Context;
-use crate::device_store::Durability;
+use crate::device_store::{Durability, Row};
 use crate::directory::GroupFile;
 use crate::error::Error;
 use crate::group::Group;
@@ -73,9 +73,22 @@ pub(crate) fn add_counter(context: &Context, group_id: GroupId, store: Store) ->
     })
 }
 
+/// Records the group of `genesis` if it is an archive that another device last ran. It must precede [`add_counter`],
+/// which creates the counter whose absence shows that. Release 0.1 had no counters, and founded only version 2.
+fn record_moved_archive(context: &Context, genesis: &Genesis) {
+    let group_id = genesis.compute_group_id();
+    let is_moved = genesis.is_v3()
+        && !genesis.is_v5()
+        && !context.store.lock_tables().has_group(group_id)
+        && !context.state_directory.get_counter_path(group_id).exists();
+    if is_moved && let Err(error) = context.store.merge_rows([Row::MovedArchive(group_id)], Durability::Synced) {
+        tracing::warn!(%error, %group_id, "failed to record a moved archive");
+    }
+}
+
 fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError> {
     let store = Store::open_file(&context.directory.get_path(group_id, GroupFile::Store))?;
-    store.get_identity().ok_or(StoreError::Uninitialized)?;
+    record_moved_archive(context, store.get_identity().ok_or(StoreError::Uninitialized)?.0);
     let store = add_counter(context, group_id, store)?;
     let engine = Engine::open(context.create_engine_config(), store, context.environment.read_monotonic())?;
     // An earlier release or another device may have accepted these submissions.

@@ -37,6 +37,8 @@ pub(crate) enum Row {
     Evidence(GroupId, String),
     /// The group has run on another device, whose later submissions this store lacks.
     ImportedGroup(GroupId),
+    /// The archive is from a backup that another device made under a release before 0.5, so it may lack submissions.
+    MovedArchive(GroupId),
 }
 
 /// What a restore of the data directory must not take back from a ticket.
@@ -75,6 +77,7 @@ pub(crate) struct Tables {
     proofs: BTreeMap<TicketKeys, DoubleDrawProof>,
     evidence: BTreeMap<GroupId, String>,
     imported_groups: BTreeSet<GroupId>,
+    moved_archives: BTreeSet<GroupId>,
 }
 
 impl Row {
@@ -100,6 +103,7 @@ impl Row {
             Self::DoubleDrawProof(proof) => codec::encode(&(7u8, proof.ticket.issuer, proof.ticket.key)),
             Self::Evidence(group_id, _) => codec::encode(&(8u8, group_id)),
             Self::ImportedGroup(group_id) => codec::encode(&(9u8, group_id)),
+            Self::MovedArchive(group_id) => codec::encode(&(10u8, group_id)),
         }
     }
 }
@@ -182,6 +186,7 @@ impl Tables {
             }
             Row::Evidence(group_id, statement) => replace_value(&mut self.evidence, *group_id, statement),
             Row::ImportedGroup(group_id) => self.imported_groups.insert(*group_id),
+            Row::MovedArchive(group_id) => self.moved_archives.insert(*group_id),
         }
     }
 
@@ -197,7 +202,8 @@ impl Tables {
                 *record = merged;
                 true
             }
-            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) | Row::ImportedGroup(_) => true,
+            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::ImportedGroup(_) | Row::MovedArchive(_) => true,
             Row::Stall(group_id, record) => {
                 self.stalls.get(group_id).is_none_or(|own| own.genesis.is_none() && record.genesis.is_some())
             }
@@ -239,6 +245,15 @@ impl Tables {
 
     pub fn is_group_imported(&self, group_id: GroupId) -> bool {
         self.imported_groups.contains(&group_id)
+    }
+
+    pub fn is_archive_moved(&self, group_id: GroupId) -> bool {
+        self.moved_archives.contains(&group_id)
+    }
+
+    /// Returns whether `group_id` has run under release 0.5 or later.
+    pub fn has_group(&self, group_id: GroupId) -> bool {
+        self.group_vendors.contains_key(&group_id)
     }
 
     pub fn is_tag_withdrawn(&self, group_id: GroupId, tag: EntryTag) -> bool {

@@ -28,13 +28,17 @@ impl Node {
     }
 
     /// Lists the groups in which another device of this key may have made submissions that this one has yet to fetch.
-    /// Until then it cannot tell whether an id was used there.
+    /// Until then it cannot tell whether an id was used there. An archive from another device's backup never can.
     pub fn list_unsynced_groups(&self) -> Vec<GroupId> {
-        let is_unsynced = |group: &Group| {
-            let is_imported = self.device.context.store.lock_tables().is_group_imported(group.get_id());
-            group.read(|engine, _| Ok(engine.may_lack_submissions(is_imported))).unwrap_or(false)
-        };
-        self.list_groups().into_iter().filter(is_unsynced).map(|group| group.get_id()).collect()
+        self.list_groups().iter().filter(|group| self.is_unsynced(group)).map(Group::get_id).collect()
+    }
+
+    pub(super) fn is_unsynced(&self, group: &Group) -> bool {
+        let tables = self.device.context.store.lock_tables();
+        let (is_imported, is_moved_archive) =
+            (tables.is_group_imported(group.get_id()), tables.is_archive_moved(group.get_id()));
+        drop(tables);
+        is_moved_archive || group.read(|engine, _| Ok(engine.may_lack_submissions(is_imported))).unwrap_or(false)
     }
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group

@@ -23,6 +23,9 @@ pub struct PurchaseOptions {
     pub ticket: Option<PublicKey>,
     /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
     pub timeout_s: Option<u32>,
+    /// Whether the caller has just generated the id, so that no other device can have used it. Otherwise the call fails
+    /// with `ambiguous_group` while another stall of the vendor is [unsynced](Node::list_unsynced_groups).
+    pub is_new_id: bool,
 }
 
 fn build_ticket_error(reason: impl ToString) -> EngineError {
@@ -155,7 +158,7 @@ impl Node {
         id: SubmissionId,
         amount: u64,
         reference: String,
-        PurchaseOptions { ticket, timeout_s }: PurchaseOptions,
+        PurchaseOptions { ticket, timeout_s, is_new_id }: PurchaseOptions,
     ) -> Result<SubmissionView> {
         let request = Request::Purchase { payee: code.genesis.founder, amount, reference, ticket, timeout_s };
         if let Ok(group) = self.get_group(code.genesis.compute_group_id())
@@ -171,7 +174,7 @@ impl Node {
         if let Some(vendor) = &code.genesis.extension.vendor {
             self.device.context.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
         }
-        if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request)? {
+        if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request, is_new_id)? {
             return Err(Error::PurchaseAtOtherStall { id, group_id });
         }
         let group = self.join_group(code, name)?;
@@ -179,13 +182,14 @@ impl Node {
         group.submit_async(id, request).await
     }
 
-    /// Returns another stall of the vendor of `genesis` in which a lost store may have paid under `id`. Release 0.4
-    /// did not record the vendor of a group whose store is gone, so such a group counts if `genesis` replaces a stall.
+    /// Returns another stall of the vendor of `genesis` in which a lost store or another device may have paid under `id`.
+    /// Release 0.4 did not record the vendor of a group whose store is gone, so such a group counts if `genesis` replaces a stall.
     fn find_purchase_at_other_stall(
         &self,
         genesis: &Genesis,
         id: &SubmissionId,
         request: &Request,
+        is_new_id: bool,
     ) -> Result<Option<GroupId>> {
         let Some(vendor) = &genesis.extension.vendor else { return Ok(None) };
         let own_id = genesis.compute_group_id();
@@ -203,7 +207,9 @@ impl Node {
             if let Request::Purchase { payee, .. } = &mut request {
                 *payee = stall.till;
             }
-            if group.read(|engine, _| engine.has_submission(id.clone(), request))? {
+            if !is_new_id && self.is_unsynced(&group)
+                || group.read(|engine, _| engine.has_submission(id.clone(), request))?
+            {
                 return Ok(Some(status.group_id));
             }
         }

@@ -50,6 +50,27 @@ async fn repeat_refused_transfer(is_withdrawn: bool, prepare: impl FnOnce(&mut D
     [first, wait_for_result(&group).await]
 }
 
+#[tokio::test]
+async fn id_that_a_used_invite_withdrew_stays_known_after_a_valid_join() {
+    let devices = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let founder = form_group(&devices[..1]).await.remove(0);
+    let used_invite = founder.create_invite().unwrap();
+    wait_for_phase(&devices[1].node.join_group(&used_invite, "first").unwrap(), Phase::Voting).await;
+    let newcomer = devices[2].node.join_group(&used_invite, "second").unwrap();
+    newcomer.update(Engine::sleep).unwrap();
+    wait_for_phase(&newcomer, Phase::Asleep).await;
+    newcomer.submit("rent".parse().unwrap(), create_transfer(&founder, 5)).unwrap();
+    newcomer.update(Engine::wake).unwrap();
+    assert_eq!(wait_for_result(&newcomer).await.reason.as_deref(), Some("invite_used"));
+
+    let member = devices[2].node.join_group(&founder.create_invite().unwrap(), "second").unwrap();
+    assert!(wait_for_result(&member).await.is_withdrawn);
+    complete_transfer(&member, &founder, 7).await;
+    let view = wait_for_result(&member).await;
+    assert_eq!(view.reason.as_deref(), Some("invite_used"));
+    assert_eq!(founder.read(|engine, _| Ok(engine.get_balance().final_balance)).unwrap(), 7);
+}
+
 fn remove_state_directory(device: &mut Device) {
     fs::remove_dir_all(device.directory.path().join("state")).unwrap();
 }

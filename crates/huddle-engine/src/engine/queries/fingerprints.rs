@@ -35,8 +35,9 @@ impl Engine {
     }
 
     /// Returns the values of which [`Self::list_submission_fingerprints`] has one if `request` was submitted under `id`.
-    pub fn compute_submission_fingerprints(id: SubmissionId, request: Request) -> [[u8; 6]; 3] {
+    pub fn compute_submission_fingerprints(id: SubmissionId, request: Request) -> [[u8; 6]; 4] {
         let client = ClientRequest { id, request };
-        [hash_id(client.id.as_str()), client.compute_tag().0, client.compute_exact_tag().0]
+        let [plain_tag, exact_tag] = client.compute_archive_tags();
+        [hash_id(client.id.as_str()), client.compute_tag().0, plain_tag.0, exact_tag.0]
     }
 }

@@ -4,10 +4,10 @@
 use std::collections::BTreeSet;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Operation, Rejection};
+use huddle_types::{Instant, Operation, Rejection};
 
 use crate::engine::Engine;
-use crate::outbox::{ClientRequest, SubmissionIndex};
+use crate::outbox::{ClientRequest, OpenRequests, SubmissionIndex};
 use crate::stall_clock::PRESENCE_TIMEOUT;
 use crate::tables::{OUTCOMES, Outcome};
 use crate::{Error, ErrorClass, FailureStore, Result, SubmissionView};
@@ -152,6 +152,19 @@ impl Engine {
         }
     }
 
+    /// Returns the requests that have no result, for the store that replaces this one after a rejected join.
+    pub fn export_open_requests(&self) -> OpenRequests {
+        self.outbox.export_open_requests()
+    }
+
+    /// Durably takes over `requests` from the store that this new one replaces.
+    pub fn import_open_requests(&mut self, now: Instant, requests: OpenRequests) -> Result<()> {
+        self.begin_call(now);
+        self.outbox.import_open_requests(requests);
+        self.lifecycle.is_outbox_stale = true;
+        self.sync_for_client(|_| ())
+    }
+
     /// A join can reopen an account that has left, so only the requests of an expelled one fail.
     pub(super) fn end_submissions_of_closed_account(&mut self) -> StoreResult<()> {
         if self.find_own_account_state().is_some_and(|account| account.is_expelled()) {
@@ -174,18 +187,23 @@ impl Engine {
         }
         let tags = Vec::from_iter(self.outbox.get_withdrawals().iter_unresolved().map(|(tag, _)| tag));
         for tag in tags {
-            self.outbox.resolve_withdrawal(tag).into_iter().for_each(|client| self.save_failure(client, reason));
+            self.outbox
+                .resolve_withdrawal(tag)
+                .into_iter()
+                .for_each(|client| self.save_failure(client, reason.get_code()));
         }
         for index in self.outbox.list_indices() {
             self.claim_entry(index)?;
-            self.outbox.remove_submission(index).into_iter().for_each(|client| self.save_failure(client, reason));
+            self.outbox
+                .remove_submission(index)
+                .into_iter()
+                .for_each(|client| self.save_failure(client, reason.get_code()));
         }
         Ok(())
     }
 
-    fn save_failure(&mut self, client: ClientRequest, reason: Rejection) {
-        let (reason, unix_time_ms, log_length) =
-            (reason.get_code(), self.get_wall_time_ms(), self.ledger.log().length());
+    pub(in crate::engine) fn save_failure(&mut self, client: ClientRequest, reason: &str) {
+        let (unix_time_ms, log_length) = (self.get_wall_time_ms(), self.ledger.log().length());
         let request = client.request.clone();
         let outcome = Outcome::FailedAtLength { request, reason: reason.to_owned(), unix_time_ms, log_length };
         self.store.put_row(&OUTCOMES, &client.id.to_string(), &outcome);
