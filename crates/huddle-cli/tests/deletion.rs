@@ -237,7 +237,7 @@ async fn unconfirmed_copy_is_deleted_only_with_discard_last_copy() {
     ann.wait_for_status(|status| status.needed_voter_count > 0 && status.has_unconfirmed_copy).await;
     assert!(ann.run_text(&["status"]).await.contains("may lack entries that only this device holds"));
     let message = ann.expect_error(&["delete", "--discard-records"], "unconfirmed_copy").await;
-    assert!(message.contains("--discard-last-copy"), "{message}");
+    assert!(message.contains("--discard-last-copy") && message.contains("also lose its vote"), "{message}");
     ann.run_json(&["delete", "--discard-last-copy"]).await;
     assert_eq!(count_group_files(&ann), 0);
 }

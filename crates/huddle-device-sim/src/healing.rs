@@ -1,5 +1,6 @@
 //! Ends every fault, and has the users do what the documentation asks of them after one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_engine::Phase;
@@ -66,27 +67,28 @@ pub fn close_stalls(world: &mut World) {
     if world.rng.random_bool(0.25) {
         return;
     }
-    let mut stalls = Vec::new();
-    for user in 0..world.users.len() {
-        let device = world.users[user].device;
-        for (group, status) in world.list_statuses(device) {
-            if world.groups[group].vendor.is_some()
-                && status.phase == Phase::Voting
-                && get_group_state(world, group) == GroupState::Running
-            {
-                request_dissolution(world, device, group);
-                stalls.push((device, group));
+    // A voter whose `Leave` is signed gets `not_member`, and the member that succeeds it dissolves the stall instead.
+    let mut requests = BTreeSet::new();
+    let mut find_open_stall = |world: &mut World| {
+        let mut open_stall = None;
+        for device in Vec::from_iter(world.users.iter().map(|user| user.device)) {
+            for (group, status) in world.list_statuses(device) {
+                let is_running_voter = world.groups[group].vendor.is_some()
+                    && status.phase == Phase::Voting
+                    && get_group_state(world, group) == GroupState::Running;
+                let has_requested = requests.contains(&(device, group));
+                if is_running_voter && !has_requested && request_dissolution(world, device, group).is_some() {
+                    requests.insert((device, group));
+                }
+                if is_running_voter || has_requested && status.phase != Phase::Dissolved {
+                    open_stall.get_or_insert((device, group));
+                }
             }
         }
-    }
-    let is_closed = |world: &World, device, group| {
-        world
-            .query_group(device, group, |group| group.get_status())
-            .is_some_and(|status| status.phase == Phase::Dissolved)
+        open_stall
     };
-    let find_open_stall = |world: &World| stalls.iter().find(|&&(device, group)| !is_closed(world, device, group));
     world.wait_until(DISSOLUTION_TIMEOUT, |world| find_open_stall(world).is_none());
-    if let Some(&(device, group)) = find_open_stall(world) {
+    if let Some((device, group)) = find_open_stall(world) {
         let message = format!("{} has not dissolved on {}", world.format_group(group), world.format_device(device));
         world.report_violation("convergence", message);
     }

@@ -49,8 +49,8 @@ pub enum Error {
     )]
     LeaverNeeded,
     #[error(
-        "another member may lack entries that only this device holds; retry in range of the members, or confirm the loss \
-         of the last copy"
+        "another member may lack entries that only this device holds, and if its leave is not final, the group would \
+         also lose its vote and may stop for good; retry in range of the members, or confirm the loss of the last copy"
     )]
     UnconfirmedCopy,
     #[error(

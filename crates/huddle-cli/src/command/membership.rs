@@ -255,7 +255,7 @@ pub struct DeleteCommand {
     /// Confirm the loss of the history, the receipts, the statement and the results of pending submissions
     #[arg(long)]
     discard_records: bool,
-    /// Also confirm that other members lose the entries which only this device holds
+    /// Also confirm that other members lose the entries which only this device holds, and its vote if its leave is not final
     #[arg(long)]
     discard_last_copy: bool,
 }

@@ -86,9 +86,10 @@ pub fn depart_out_of_range(world: &mut World) -> Option<()> {
     None
 }
 
+/// Returns `None` unless the device has accepted the request.
 pub fn request_dissolution(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
     let id = format!("dissolve{}", world.rng.random::<u32>()).parse().expect("the id is valid");
-    world.call_group(device, "dissolve", group, |group| group.submit(id, Request::Dissolve {})).map(drop)
+    world.call_group(device, "dissolve", group, |group| group.submit(id, Request::Dissolve {}))?.ok().map(drop)
 }
 
 /// Staff usually save the statement first, as the operator's guide says.

@@ -130,7 +130,7 @@ impl Engine {
             (self.lifecycle.refresh_deadline, self.lifecycle.handover) =
                 (Some(self.now + REFRESH_TIMEOUT), Handover::default());
             self.lifecycle.is_refreshed = true;
-            self.replication.reset_handover();
+            self.replication.request_recheck();
             self.skip_buffered_datagrams();
             self.start_recovery();
         } else if self.is_radio_on() && !self.dormancy.is_dormant() {
@@ -606,6 +606,8 @@ impl Engine {
             _ if self.local.is_leaving => Phase::Leaving,
             _ if self.local.join.as_ref().is_some_and(|join| !is_admitted(join)) => Phase::Joining,
             _ if !self.is_current() || self.is_restoring_log() => Phase::CatchingUp,
+            // A refused rejoin has ended the request to leave, but not the `Leave` that was signed.
+            Some(_) if self.needs_rejoin() => Phase::Leaving,
             Some(_) => Phase::Voting,
             None if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() => Phase::Following,
             None => Phase::Resuming,

@@ -160,8 +160,9 @@ impl Engine {
         let signed = self.signer.get_signed_agreement();
         let agreement = agreement.filter(|each| signed == Some((each.0, &each.1)) || is_valid_agreement(each));
         self.renewal.signing.iter_mut().for_each(|plan| plan.record_signatures(&state, &*self.verifier));
-        if state.height == height {
-            self.renewal.has_request |= matches!(state.stage, Stage::Stopped | Stage::Signed);
+        self.renewal.has_request |= state.height == height && matches!(state.stage, Stage::Stopped | Stage::Signed);
+        // A lost store takes no turns, so only its tips reveal the events that ended its later blocks.
+        if state.height >= height {
             self.request_tips(&tips);
         }
         self.renewal.announcer.record_state(state.clone(), signature);

@@ -39,11 +39,11 @@ impl Engine {
     }
 
     /// Asks the members in range to confirm the copy of a device that has left or whose group has closed, unless it is
-    /// confirmed or the device is asking already.
+    /// asking already. Their replies supersede earlier confirmations.
     pub fn request_confirmations(&mut self, now: Instant) {
         self.begin_call(now);
         if matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved) && !self.replication.is_handover_running() {
-            self.replication.reset_handover();
+            self.replication.request_recheck();
             self.advance_replication();
         }
     }

@@ -6,7 +6,7 @@
 //! No two devices thus rely on each other, and the oldest holder of a record keeps it until no member lacks it.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_catchup::Inventory;
 use huddle_store::{Result as StoreResult, Store, Table, subtract_range};
@@ -61,6 +61,10 @@ pub(super) fn is_other_member(context: &Context, account: &Account) -> bool {
     account.is_open() && !is_customer && Some(account.id) != context.account
 }
 
+fn is_keeper(context: &Context, member: AccountId) -> bool {
+    context.is_account_closed || Some(member) < context.account
+}
+
 impl Confirmations {
     pub fn load(store: &Store) -> StoreResult<Self> {
         let record = store.get_row(&RECORD, &())?.unwrap_or_default();
@@ -95,10 +99,25 @@ impl Confirmations {
         (self.record.copy_at_leave, self.record.by_member) = Default::default();
     }
 
-    /// Adds `held` to what `member` has confirmed, and returns whether any of it is new.
-    pub fn insert_confirmation(&mut self, member: AccountId, held: &Inventory) -> bool {
+    pub fn has_confirmation(&self) -> bool {
+        !self.record.by_member.is_empty()
+    }
+
+    pub fn discard_confirmations(&mut self, is_discarded: impl Fn(AccountId) -> bool) {
+        self.record.by_member.retain(|&member, _| !is_discarded(member));
+    }
+
+    /// Returns whether the copy's state no longer depends on a member other than `rechecked_members`.
+    pub fn is_recheck_complete(&self, context: &Context, rechecked_members: &BTreeSet<AccountId>) -> bool {
+        let is_rechecked_keeper =
+            |member: &AccountId| rechecked_members.contains(member) && is_keeper(context, *member);
+        self.record.by_member.keys().all(|member| rechecked_members.contains(member))
+            || self.list_complete_members(context).iter().any(is_rechecked_keeper)
+    }
+
+    /// Adds `held` to what `member` has confirmed.
+    pub fn insert_confirmation(&mut self, member: AccountId, held: &Inventory) {
         let confirmed = self.record.by_member.entry(member).or_default();
-        let previous = confirmed.clone();
         confirmed.linked_epoch = confirmed.linked_epoch.max(held.linked_epoch);
         confirmed.ranges.extend(held.ranges.iter().filter(|range| !range.is_empty()).cloned());
         confirmed.ranges.sort_by_key(|range| range.start);
@@ -108,11 +127,10 @@ impl Confirmations {
             is_adjacent
         });
         confirmed.ranges.truncate(MAX_STORED_RANGE_COUNT);
-        *confirmed != previous
     }
 
     /// Returns what this device must not take away. It includes the records of a commit that has yet to finish.
-    fn build_copy(&self, context: &Context) -> Inventory {
+    pub fn build_copy(&self, context: &Context) -> Inventory {
         match &self.record.copy_at_leave {
             _ if context.is_customer || context.account.is_none() => Inventory::default(),
             Some(copy) => copy.clone(),
@@ -123,8 +141,7 @@ impl Confirmations {
     /// Returns the part of the copy that no keeper has confirmed.
     pub fn build_unconfirmed_inventory(&self, context: &Context) -> Inventory {
         let mut inventory = self.build_copy(context);
-        let is_keeper = |member: AccountId| context.is_account_closed || Some(member) < context.account;
-        for (_, held) in self.record.by_member.iter().filter(|(member, _)| is_keeper(**member)) {
+        for (_, held) in self.record.by_member.iter().filter(|(member, _)| is_keeper(context, **member)) {
             subtract_inventory(&mut inventory, held);
         }
         inventory

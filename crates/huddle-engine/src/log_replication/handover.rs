@@ -3,12 +3,16 @@
 //! The device repeats a query that lists the unconfirmed parts. Members reply with a signed list of what they hold
 //! durably, and fetch the rest from it. In a closed group the log is final and nobody leaves, so a confirmation needs no
 //! salt: each member announces its own once, and it counts for every member that hears it.
+//!
+//! A member may lose its store after it has confirmed. A *recheck* therefore queries the whole copy again, and the stored
+//! confirmations count only as far as no reply supersedes them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use huddle_link::{Recipient, Sender};
-use huddle_types::{Instant, Position};
+use huddle_types::{AccountId, Instant, Position};
 use rand::{Rng, RngExt};
 
 use super::confirmations::is_other_member;
@@ -37,6 +41,8 @@ struct Attempt {
     idle_duration: Duration,
     /// `None` after the first reply.
     ignored_count: Option<u32>,
+    /// During a recheck: the members that have replied to it.
+    rechecked_members: Option<BTreeSet<AccountId>>,
 }
 
 #[derive(Default)]
@@ -44,6 +50,8 @@ pub(super) struct Handover {
     /// Whether an attempt has started since the last [`LogReplication::reset_handover`].
     has_started: bool,
     attempt: Option<Attempt>,
+    /// Whether the next attempt starts with a recheck.
+    is_recheck_due: bool,
     /// In a closed group: whether this member has announced a copy without gaps, and when it may announce again.
     has_announced_complete_copy: bool,
     next_announcement_at: Instant,
@@ -74,9 +82,10 @@ impl LogReplication {
             return;
         }
         self.confirmations.freeze_copy(context);
-        if self.has_unconfirmed_copy(context) {
+        let is_recheck = std::mem::take(&mut self.handover.is_recheck_due) && self.confirmations.has_confirmation();
+        if is_recheck || self.has_unconfirmed_copy(context) {
             // The other members' announcements may make the first query unnecessary.
-            let interval = if context.ledger.is_closed() { QUERY_INTERVALS.0 } else { Duration::ZERO };
+            let interval = if context.ledger.is_closed() && !is_recheck { QUERY_INTERVALS.0 } else { Duration::ZERO };
             self.handover.attempt = Some(Attempt {
                 salt: (!context.ledger.is_closed()).then(|| rng.random()),
                 reply_deadline: Some(context.now + REPLY_TIMEOUT),
@@ -84,6 +93,7 @@ impl LogReplication {
                 interval,
                 idle_duration: Duration::ZERO,
                 ignored_count: Some(0),
+                rechecked_members: is_recheck.then(BTreeSet::new),
             });
             self.outputs.push_back(Output::Changed);
         } else if self.is_handover_due() {
@@ -95,6 +105,12 @@ impl LogReplication {
     /// Stops the running attempt, and lets [`Self::start_handover`] start another.
     pub fn reset_handover(&mut self) {
         (self.handover.has_started, self.handover.attempt) = (false, None);
+    }
+
+    /// Like [`Self::reset_handover`], and makes the next attempt recheck the stored confirmations.
+    pub fn request_recheck(&mut self) {
+        self.reset_handover();
+        self.handover.is_recheck_due = true;
     }
 
     pub fn has_started_handover(&self) -> bool {
@@ -133,6 +149,7 @@ impl LogReplication {
             return Some(attempt.queried_at + attempt.interval);
         }
         if attempt.reply_deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            attempt.rechecked_members = None;
             self.outputs.push_back(Output::Changed);
         }
         if attempt.idle_duration >= PROGRESS_TIMEOUT || attempt.ignored_count >= Some(MAX_IGNORED_COUNT) {
@@ -145,15 +162,19 @@ impl LogReplication {
         attempt.idle_duration += attempt.interval;
         attempt.queried_at = context.now;
         let (salt, deadline) = (attempt.salt, context.now + attempt.interval);
-        // A dissolution may have left no member to confirm anything.
-        if !self.has_unconfirmed_copy(context) {
+        let mut complete_members = self.confirmations.list_complete_members(context);
+        let mut unconfirmed = if let Some(rechecked_members) = &attempt.rechecked_members {
+            complete_members.retain(|member| rechecked_members.contains(member));
+            self.confirmations.build_copy(context)
+        } else if self.has_unconfirmed_copy(context) {
+            self.confirmations.build_unconfirmed_inventory(context)
+        } else {
+            // A recheck may have had no reply, or a dissolution may have left no member to confirm anything.
             self.finish_attempt();
             return None;
-        }
-        let mut unconfirmed = self.confirmations.build_unconfirmed_inventory(context);
+        };
         unconfirmed.ranges.truncate(MAX_RANGE_COUNT);
-        let query =
-            HandoverQuery { salt, unconfirmed, complete_members: self.confirmations.list_complete_members(context) };
+        let query = HandoverQuery { salt, unconfirmed, complete_members };
         let recipient = if salt.is_some() { Recipient::Neighbors } else { Recipient::All };
         self.send_message(recipient, ReplicationMessage::HandoverQuery(query));
         Some(deadline)
@@ -232,16 +253,30 @@ impl LogReplication {
             (confirmations.build_unconfirmed_inventory(context), confirmations.list_complete_members(context).len())
         };
         let previous = summarize_progress(&self.confirmations);
-        let has_progressed = self.confirmations.insert_confirmation(member.id, held)
-            && summarize_progress(&self.confirmations) != previous;
+        let is_recheck_reply = self.discard_superseded_confirmations(member.id, salt.is_some());
+        self.confirmations.insert_confirmation(member.id, held);
+        let has_progressed = is_recheck_reply || summarize_progress(&self.confirmations) != previous;
         if let Some(attempt) = &mut self.handover.attempt {
             attempt.ignored_count = None;
             attempt.idle_duration = if has_progressed { Duration::ZERO } else { attempt.idle_duration };
+            attempt.rechecked_members.take_if(|members| self.confirmations.is_recheck_complete(context, members));
         }
-        if has_progressed && self.has_unconfirmed_copy(context) {
+        let is_rechecking = self.handover.attempt.as_ref().is_some_and(|attempt| attempt.rechecked_members.is_some());
+        if has_progressed && (is_rechecking || self.has_unconfirmed_copy(context)) {
             self.outputs.push_back(Output::Changed);
         } else if has_progressed {
             self.finish_attempt();
         }
+    }
+
+    /// Returns whether this is the first reply of `member` to a recheck, and if so discards what it supersedes.
+    fn discard_superseded_confirmations(&mut self, member: AccountId, is_group_open: bool) -> bool {
+        let rechecked_members = self.handover.attempt.as_mut().and_then(|attempt| attempt.rechecked_members.as_mut());
+        let is_first_reply = rechecked_members.is_some_and(|members| members.insert(member));
+        if is_first_reply {
+            // In an open group any member is a keeper, so one in range can take over the whole copy.
+            self.confirmations.discard_confirmations(|each| is_group_open || each == member);
+        }
+        is_first_reply
     }
 }

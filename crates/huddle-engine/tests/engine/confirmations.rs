@@ -319,3 +319,30 @@ fn leaver_is_needed_if_the_group_may_have_admitted_it_out_of_range() {
     }
     assert!(admission_count > 0);
 }
+
+#[test]
+fn member_of_a_dissolved_group_keeps_its_copy_once_its_keeper_replies_without_it() {
+    let mut network = Network::form_group(2);
+    submit_dissolution(&mut network);
+    network.run_for(Duration::from_secs(10));
+    assert_eq!(list_unconfirmed_devices(&network), [0; 0]);
+    network.devices[1].engine.request_confirmations(network.now);
+    run_with_forger(&mut network, 1, 5, |group, _| {
+        let signed = Signed::sign(Confirmation { salt: None, held: Inventory::default() }, group, &derive_key(0));
+        vec![Message::Replication(ReplicationMessage::Confirmation(Box::new(signed)))]
+    });
+    assert_eq!(list_unconfirmed_devices(&network), [1]);
+    network.run_for(Duration::from_secs(5));
+    assert_eq!(list_unconfirmed_devices(&network), [0; 0]);
+}
+
+#[test]
+fn confirmations_stay_valid_if_no_member_replies_to_a_recheck() {
+    let mut network = Network::form_group(2);
+    complete_leave(&mut network, 1);
+    network.devices[1].engine.request_confirmations(network.now);
+    assert!(network.devices[1].engine.awaits_confirmations());
+    network.run_without_devices(&[1], 4);
+    let engine = &network.devices[1].engine;
+    assert!(!engine.has_unconfirmed_copy() && !engine.awaits_confirmations() && !engine.is_radio_on());
+}

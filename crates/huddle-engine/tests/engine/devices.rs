@@ -1058,3 +1058,33 @@ fn restored_sole_voter_is_not_a_needed_leaver() {
     assert_eq!(network.devices[0].engine.get_phase(), Phase::Leaving);
     assert!(!network.devices[0].engine.is_needed_leaver(network.now));
 }
+
+#[test]
+fn renewal_completes_if_the_moved_store_is_blocks_ahead_of_an_idle_voter() {
+    let mut network = Network::form_group(2);
+    network.complete_transfer(0, "first", 1, 5);
+    network.run_for(Duration::from_secs(5));
+    // The events of a leave out of range end blocks that the idle voter does not need.
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(8), |_, _| false);
+    network.replace_device(0, network.copy_store(0));
+    network.run_with_confirmations(Duration::from_secs(60), |_, _| true);
+    assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
+}
+
+#[test]
+fn voter_whose_leave_is_signed_is_not_voting_after_a_refused_rejoin() {
+    let mut network = Network::form_group(1);
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+    network.wait_for_phase(1, Phase::Voting);
+    let (group, key) = (invite.genesis.compute_group_id(), derive_key(0).get_public_key());
+    let used_admission = huddle_types::Admission::from_invite(&group, &key, &invite.secret.unwrap());
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(1), |_, _| false);
+    network.devices[0].engine.rejoin(network.now, "", used_admission).unwrap();
+    network.wait_until(0, |engine| {
+        assert_ne!(engine.get_phase(), Phase::Voting);
+        engine.get_phase() == Phase::Left
+    });
+}

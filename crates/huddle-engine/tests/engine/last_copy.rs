@@ -418,3 +418,22 @@ fn one_of_many_simultaneous_joiners_waits_for_the_log() {
     joiners.clone().for_each(|index| network.wait_for_phase(index, Phase::Voting));
     assert!(network.devices[joiners].iter().any(|device| device.engine.find_log_gap().is_none()));
 }
+
+#[test]
+fn leaver_keeps_its_copy_after_every_keeper_has_lost_the_records() {
+    for has_wake in [false, true] {
+        let mut network = create_group_with_lost_records();
+        let leaver = network.devices.len() - 1;
+        let engine = &mut network.devices[leaver].engine;
+        assert!(!engine.has_unconfirmed_copy());
+        match has_wake {
+            true => engine.wake(network.now).unwrap(),
+            false => engine.request_confirmations(network.now),
+        }
+        network.run_for(Duration::from_secs(1));
+        assert!(network.devices[leaver].engine.has_unconfirmed_copy(), "has_wake = {has_wake}");
+        network.run_for(Duration::from_secs(120));
+        let has_other_holder = (0..2).any(|index| network.devices[index].engine.find_log_gap().is_none());
+        assert!(has_other_holder || network.devices[leaver].engine.has_unconfirmed_copy(), "has_wake = {has_wake}");
+    }
+}

@@ -1,0 +1,12 @@
+# Bug 1062: a confirmation of a copy outlasted its sender's store
+
+- **Found by** a load run of the fault tester, a model, which lost 380 entries of history.
+- **Symptom.** After every keeper had lost its store, a leaver in range neither handed over again nor refused `delete`.
+- **Cause.** Confirmations only accumulated, and a device with a confirmed copy never queried again.
+- **Fix.** `delete` and a leaver's wake query the whole copy for up to 3 s. Replies supersede the stored confirmations, so `delete` refuses.
+- **Limit.** Without a reply the confirmations stay valid. A device cannot tell a keeper that is out of range from one that has also lost its store, and refusing
+  would make every deletion away from the group need `--discard-last-copy`. A quota does not query first.
+- **Wrong guess.** The members were expected to fetch the lost records from the leaver. A page is verified against the requester's own checkpoint, and a leaver
+  has no Merkle path to one that follows its leave. It then keeps the last copy, and its statement proves those entries.
+- **Tests.** `leaver_keeps_its_copy_after_every_keeper_has_lost_the_records`, `member_of_a_dissolved_group_keeps_its_copy_once_its_keeper_replies_without_it` and
+  `confirmations_stay_valid_if_no_member_replies_to_a_recheck`.
