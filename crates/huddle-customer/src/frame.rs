@@ -1,0 +1,142 @@
+//! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
+
+use huddle_types::{
+    Epoch, ExchangeKey, PurchaseId, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint, TicketRevocation,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::RosterProof;
+
+/// Voters by their index in [`huddle_types::VoterKeys`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterSet(u128);
+
+impl VoterSet {
+    /// Returns whether the set holds `index`.
+    pub fn contains(self, index: u8) -> bool {
+        self.0.checked_shr(index.into()).is_some_and(|bits| bits & 1 == 1)
+    }
+}
+
+impl FromIterator<u8> for VoterSet {
+    fn from_iter<I: IntoIterator<Item = u8>>(indices: I) -> Self {
+        Self(indices.into_iter().filter_map(|index| 1_u128.checked_shl(index.into())).fold(0, |set, bit| set | bit))
+    }
+}
+
+/// A prefix of a [`RosterDigest`]. It only tells a voter whether the customer needs a [`RosterProof`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterHint([u8; 3]);
+
+impl From<RosterDigest> for RosterHint {
+    fn from(digest: RosterDigest) -> Self {
+        Self(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
+/// What crosses the air.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Frame {
+    /// A customer's sealed [`Query`]. It holds the session's key, so a till needs no state to read it.
+    Query {
+        /// The customer's key for this session.
+        ephemeral_key: ExchangeKey,
+        /// See [`crate::Session::unseal_query`].
+        ciphertext: Vec<u8>,
+    },
+    /// A voter's sealed [`Open`].
+    Open {
+        /// See [`crate::Session::unseal_open`].
+        ciphertext: Vec<u8>,
+    },
+    /// A voter's results, for every customer in range.
+    Share(ResultShare),
+    /// The stall's present roster, for every customer in range.
+    Roster(RosterProof),
+}
+
+/// Everything that a customer has to say at one time.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    /// Modulo the roster's size, the index of the voter that carries the requests and sends a [`RosterProof`].
+    pub first_voter: u8,
+    /// The roster that the customer has verified, if any.
+    pub roster: Option<RosterHint>,
+    /// The epoch from which a [`RosterProof`] must descend.
+    pub trusted_epoch: Epoch,
+    /// [`Open::round`] repeats it.
+    pub round: u8,
+    /// The voters whose [`Open`] of this round the customer has.
+    pub opened: VoterSet,
+    /// At most [`Self::MAX_PARTS`] are read.
+    pub parts: Vec<Part>,
+}
+
+impl Query {
+    /// The limit of `parts`.
+    pub const MAX_PARTS: usize = 32;
+}
+
+/// One element of a [`Query`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// Asks for an [`Open`].
+    Hello,
+    /// Asks the voters to order `request`, or to repeat its result.
+    Request {
+        /// The purchase.
+        request: SaleRequest,
+        /// How long before the deadline the customer sent this, having just heard a quorum. It makes a replay harmless.
+        remaining_s: u32,
+    },
+    /// The block of a ticket that the customer has replaced.
+    Revocation(TicketRevocation),
+    /// Asks for shares. A voter that has never seen the sale answers with an [`Open`].
+    Poll {
+        /// The question.
+        subject: Subject,
+        /// The voters whose shares the customer has.
+        answered: VoterSet,
+    },
+}
+
+/// What a share can answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The result of a request.
+    Sale(SaleId),
+    /// The result of the first request for a purchase, if there is one.
+    Purchase(PurchaseId),
+    /// The status of a ticket or top-up.
+    Source(SourceFingerprint),
+}
+
+/// A voter's sign of life.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Open {
+    /// [`Query::round`].
+    pub round: u8,
+    /// The voter's index in [`huddle_types::VoterKeys`].
+    pub voter_index: u8,
+    /// The size of its roster.
+    pub voter_count: u8,
+    /// Whether its group is ordering now, so that this answer stands for a quorum's.
+    pub is_quorum_present: bool,
+    /// Whether the stall takes new purchases.
+    pub service: Service,
+    /// Its reading of the group's clock.
+    pub clock_s: u32,
+    /// The time from a request to its shares that is rarely exceeded.
+    pub expected_wait_ms: u16,
+}
+
+/// Whether a stall takes new purchases.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    /// It does.
+    Available,
+    /// Not until it has worked off the signed ones.
+    Overloaded,
+    /// Never again.
+    Dissolved,
+}

@@ -1,0 +1,138 @@
+//! One question to a stall, and the shares that have answered it so far.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use huddle_types::{
+    GroupId, Instant, PaymentSource, PurchaseId, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult,
+    SourceFingerprint, SourceStatus, StallCode,
+};
+
+use crate::frame::{Subject, VoterSet};
+use crate::{Output, TrustedRoster};
+
+/// How many shares wait for the roster that verifies them.
+const MAX_UNVERIFIED_COUNT: usize = 8;
+
+pub(crate) enum Question {
+    Sale(SaleId, SaleRequest),
+    Purchase(PurchaseId),
+    Source(SourceFingerprint, PaymentSource),
+}
+
+impl Question {
+    pub fn from_request(group: &GroupId, request: SaleRequest) -> Self {
+        Self::Sale(request.terms.compute_sale_id(group), request)
+    }
+
+    pub fn get_subject(&self) -> Subject {
+        match *self {
+            Self::Sale(id, _) => Subject::Sale(id),
+            Self::Purchase(id) => Subject::Purchase(id),
+            Self::Source(fingerprint, _) => Subject::Source(fingerprint),
+        }
+    }
+
+    pub fn get_request(&self) -> Option<&SaleRequest> {
+        if let Self::Sale(_, request) = self { Some(request) } else { None }
+    }
+
+    pub fn is_answered_by(&self, share: &ResultShare) -> bool {
+        match self {
+            Self::Sale(id, _) => share.find_answer(id).is_some(),
+            Self::Purchase(id) => share.find_answer(id).is_some(),
+            Self::Source(fingerprint, _) => share.find_answer(fingerprint).is_some(),
+        }
+    }
+}
+
+pub(crate) struct Inquiry {
+    pub question: Question,
+    /// Whether the stall may lack the request, so that a poll would only cost time.
+    pub should_send_request: bool,
+    /// When it was last sent as a request, until the voters are heard at work.
+    pub unacknowledged_since: Option<Instant>,
+    /// `None` once the retries have stopped.
+    pub due_at: Option<Instant>,
+    pub attempt_count: u32,
+    /// The latest verified share of each voter of the trusted roster.
+    shares: BTreeMap<u8, ResultShare>,
+    unverified_shares: VecDeque<ResultShare>,
+}
+
+impl Inquiry {
+    pub fn new(now: Instant, question: Question, should_send_request: bool) -> Self {
+        let (shares, unverified_shares) = Default::default();
+        Self {
+            question,
+            should_send_request,
+            unacknowledged_since: None,
+            due_at: Some(now),
+            attempt_count: 0,
+            shares,
+            unverified_shares,
+        }
+    }
+
+    pub fn has_shares(&self) -> bool {
+        !self.shares.is_empty() || !self.unverified_shares.is_empty()
+    }
+
+    /// Returns the voters that need not answer again. If a quorum has answered and disagrees, that is none.
+    pub fn get_answered_voters(&self, quorum: usize) -> VoterSet {
+        self.shares.keys().copied().filter(|_| self.shares.len() < quorum).collect()
+    }
+
+    /// Adds a `share` that answers the question, and returns whether it is the first of its voter.
+    pub fn insert_share(&mut self, share: &ResultShare, is_verified: bool) -> bool {
+        if !is_verified {
+            self.unverified_shares.truncate(MAX_UNVERIFIED_COUNT - 1);
+            self.unverified_shares.push_front(share.clone());
+            return false;
+        }
+        let earlier_length = self.shares.get(&share.signer_index).map(|earlier| earlier.mark.length);
+        if earlier_length <= Some(share.mark.length) {
+            self.shares.insert(share.signer_index, share.clone());
+        }
+        earlier_length.is_none()
+    }
+
+    /// Drops the shares of the former roster, and keeps the waiting ones for which `verify` holds.
+    pub fn handle_new_roster(&mut self, verify: impl Fn(&ResultShare) -> bool) {
+        self.shares.clear();
+        for share in std::mem::take(&mut self.unverified_shares).iter().filter(|share| verify(share)) {
+            self.insert_share(share, true);
+        }
+    }
+
+    /// Returns the answer, once a quorum of `roster` has confirmed one.
+    pub fn find_output(&self, code: &StallCode, roster: &TrustedRoster) -> Option<Output> {
+        let quorum = roster.get_voters().get_quorum();
+        match &self.question {
+            Question::Sale(id, request) => {
+                let results = Vec::from_iter(self.shares.values().filter_map(|share| share.find_answer(id)));
+                let result = SaleResult::find_confirmed(&results, quorum)?;
+                let is_confirming =
+                    |share: &&ResultShare| share.find_answer(id).is_some_and(|each| each.implies(&result));
+                let receipt = SaleReceipt {
+                    genesis: code.genesis.clone(),
+                    chain: roster.get_chain().to_vec(),
+                    request: request.clone(),
+                    shares: self.shares.values().filter(is_confirming).take(quorum).cloned().collect(),
+                    endorsement: None,
+                };
+                Some(Output::Answered { id: *id, result, receipt: Box::new(receipt) })
+            }
+            Question::Purchase(id) => {
+                let results = Vec::from_iter(self.shares.values().filter_map(|share| share.find_answer(id)));
+                Some(Output::PurchaseResult { id: *id, result: SaleResult::find_confirmed(&results, quorum)? })
+            }
+            Question::Source(fingerprint, source) => {
+                let statuses: Vec<SourceStatus> =
+                    self.shares.values().filter_map(|share| share.find_answer(fingerprint)).collect();
+                let is_confirmed =
+                    |status: &&SourceStatus| statuses.iter().filter(|each| each == status).count() >= quorum;
+                Some(Output::SourceStatus { source: *source, status: *statuses.iter().find(is_confirmed)? })
+            }
+        }
+    }
+}

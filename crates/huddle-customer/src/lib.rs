@@ -1,0 +1,16 @@
+//! The exchange between a stall and a customer that holds no ledger and no group key, with no I/O.
+//!
+//! [`Visit`] is the customer's state machine. [`frame`] and [`StallSecret`] are what a till needs to answer it.
+//! `docs/protocol/customers.md` has the invariants.
+
+pub mod frame;
+mod inquiry;
+mod presence;
+mod roster;
+mod seal;
+mod visit;
+
+pub use presence::{PRESENCE_TIMEOUT, StallState};
+pub use roster::{RosterLink, RosterProof, TrustedRoster};
+pub use seal::{Session, StallSecret};
+pub use visit::{Output, Visit, VisitConfig, VisitError};

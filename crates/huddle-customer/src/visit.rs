@@ -1,0 +1,422 @@
+//! A customer's side of its exchange with one stall.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_link::{CustomerInput, CustomerLink, LinkError};
+use huddle_types::{
+    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, PurchaseId, ResultShare, SaleId, SaleReceipt,
+    SaleRequest, SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
+};
+use rand::rngs::ChaCha20Rng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::frame::{Frame, Open, Part, Query, Subject};
+use crate::inquiry::{Inquiry, Question};
+use crate::presence::{Presence, StallState};
+use crate::roster::{RosterProof, TrustedRoster};
+use crate::seal::Session;
+
+/// Exceeds the round trip of a query and its answers on a channel that is half full.
+const RETRY_INTERVAL: Duration = Duration::from_millis(80);
+/// At 20% loss each way and 10% collisions, two exchanges in series need nine retries at p99. Later retries back off.
+const PROMPT_ATTEMPT_COUNT: u32 = 10;
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
+/// Retries stop once the deadline has passed and the stall has been silent for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// No further part is added to a query of this size, so that it mostly takes one datagram.
+const FULL_QUERY_BYTES: usize = 700;
+/// How many of the latest blocks accompany a request.
+const MAX_REVOCATION_COUNT: usize = 4;
+/// A customer measures no loss. The repair symbols of a fragmented query assume this much delivery.
+const ASSUMED_DELIVERY_RATIO: f64 = 0.8;
+
+/// The parameters of a [`Visit`].
+#[derive(Clone)]
+pub struct VisitConfig {
+    /// The stall's code.
+    pub code: StallCode,
+    /// The last [`Output::Roster`] for this stall, if any.
+    pub roster: Option<TrustedRoster>,
+    /// The blocks of the tickets that this device has replaced. They accompany the first applied purchase.
+    pub revocations: Vec<TicketRevocation>,
+    /// How datagrams reach the staff.
+    pub medium: Medium,
+    /// The size of the largest datagram that the transport carries.
+    pub max_payload_bytes: usize,
+    /// Seeds the ephemeral keys. It must come from a cryptographic random number generator, and never repeat.
+    pub seed: [u8; 32],
+    /// Checks signatures.
+    pub verifier: Arc<dyn Verifier>,
+}
+
+/// Why a [`Visit`] cannot start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum VisitError {
+    /// The code does not verify.
+    #[error("the stall's code is not signed by its vendor, or has invalid parameters")]
+    InvalidCode,
+    /// `max_payload_bytes` is too small.
+    #[error(transparent)]
+    Link(#[from] LinkError),
+}
+
+/// What a quorum of the stall has told this device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// A later roster. Store it no later than the outputs that follow.
+    Roster(TrustedRoster),
+    /// The result of a request. Store `receipt` and return any value in one transaction, and only then show `result`.
+    Answered {
+        /// The request's id.
+        id: SaleId,
+        /// Its result. After [`Visit::resume_request`], the refunded amount can be below one that was stored earlier.
+        result: SaleResult,
+        /// The proof, which the caller [endorses](SaleReceipt::endorse).
+        receipt: Box<SaleReceipt>,
+    },
+    /// The answer to [`Visit::query_purchase`].
+    PurchaseResult {
+        /// The purchase's id.
+        id: PurchaseId,
+        /// The result of its first request.
+        result: SaleResult,
+    },
+    /// The answer to [`Visit::query_source`].
+    SourceStatus {
+        /// The ticket or top-up.
+        source: PaymentSource,
+        /// What the stall has recorded of it.
+        status: SourceStatus,
+    },
+}
+
+/// A device's exchange with one stall. It holds nothing that must survive a crash.
+///
+/// 1. Call [`set_waiting`](Self::set_waiting) while a purchase is unsigned. It can be withdrawn, and holds no value.
+/// 2. Once [`get_stall_state`](Self::get_stall_state) is [`StallState::Available`], sign it. Commit the request together with
+///    its ticket offsets, and only then call [`submit_request`](Self::submit_request).
+/// 3. Its outcome is unknown until [`Output::Answered`]. After a restart, call [`resume_request`](Self::resume_request).
+///
+/// After any call that takes `now`, drain [`poll_output`](Self::poll_output) and [`poll_transmit`](Self::poll_transmit),
+/// and call the latter again at [`poll_timeout`](Self::poll_timeout). A visit that [is idle](Self::is_idle) sends nothing and
+/// has no timeout. It can be dropped, but one that keeps receiving saves the next purchase a round trip and a roster.
+pub struct Visit {
+    code: StallCode,
+    group: GroupId,
+    medium: Medium,
+    verifier: Arc<dyn Verifier>,
+    rng: ChaCha20Rng,
+    link: CustomerLink,
+    session: Session,
+    roster: Option<TrustedRoster>,
+    revocations: Vec<TicketRevocation>,
+    presence: Presence,
+    /// While a purchase is unsigned: the earliest time for the next `Hello`, and how many are unanswered.
+    hello: Option<(Instant, u32)>,
+    inquiries: BTreeMap<Subject, Inquiry>,
+    /// The sources with an applied purchase here, whose grants the stall therefore has.
+    known_sources: BTreeSet<PaymentSource>,
+    /// The address of each voter that has sent an [`Open`].
+    voter_peers: BTreeMap<u8, PeerId>,
+    /// When the stall last answered, or the caller last asked.
+    active_at: Instant,
+    outputs: VecDeque<Output>,
+    transmits: VecDeque<Transmit>,
+}
+
+impl Visit {
+    /// Creates an idle visit.
+    pub fn new(config: VisitConfig) -> Result<Self, VisitError> {
+        let VisitConfig { code, roster, revocations, medium, max_payload_bytes, seed, verifier } = config;
+        let (group, mut rng) = (code.genesis.compute_group_id(), ChaCha20Rng::from_seed(seed));
+        let session = Session::initiate(&code.exchange_key, rng.random()).filter(|_| code.verify(&*verifier));
+        Ok(Self {
+            session: session.ok_or(VisitError::InvalidCode)?,
+            link: CustomerLink::new(&group, max_payload_bytes, rng.random())?,
+            roster: TrustedRoster::select_initial(&code, roster),
+            presence: Presence::default(),
+            hello: None,
+            inquiries: BTreeMap::new(),
+            known_sources: BTreeSet::new(),
+            voter_peers: BTreeMap::new(),
+            active_at: Instant::default(),
+            outputs: VecDeque::new(),
+            transmits: VecDeque::new(),
+            code,
+            group,
+            revocations,
+            medium,
+            verifier,
+            rng,
+        })
+    }
+
+    /// Returns the stall's code.
+    pub fn get_code(&self) -> &StallCode {
+        &self.code
+    }
+
+    /// Sets whether an unsigned purchase waits for the stall. The visit then looks for a quorum until it is unset.
+    pub fn set_waiting(&mut self, now: Instant, is_waiting: bool) {
+        if is_waiting && self.is_idle() && self.get_stall_state(now) == StallState::Unheard {
+            // Bystanders must not be able to link the purchases of one visit by their key.
+            self.session =
+                Session::initiate(&self.code.exchange_key, self.rng.random()).expect("`new` checked the key");
+        }
+        self.hello = is_waiting.then(|| self.hello.unwrap_or((now, 0)));
+    }
+
+    /// Returns whether a purchase may be signed at `now`. Only [`handle_datagram`](Self::handle_datagram) makes it so.
+    pub fn get_stall_state(&self, now: Instant) -> StallState {
+        self.presence.get_state(now)
+    }
+
+    /// Sends `request`, which was just signed and **is durable**, until it is answered.
+    pub fn submit_request(&mut self, now: Instant, request: SaleRequest) {
+        self.add_inquiry(now, Question::from_request(&self.group, request), true);
+    }
+
+    /// Asks for the result of a stored `request`, and sends it if the stall has none. For one that is already applied, the
+    /// answer shows its refunds.
+    pub fn resume_request(&mut self, now: Instant, request: SaleRequest) {
+        self.add_inquiry(now, Question::from_request(&self.group, request), false);
+    }
+
+    /// Asks what the stall has recorded of `source`. If `net_drawn` is below the device's own sum, a sale was refunded.
+    pub fn query_source(&mut self, now: Instant, source: PaymentSource) {
+        self.add_inquiry(now, Question::Source(source.compute_fingerprint(&self.group), source), false);
+    }
+
+    /// Asks for the result of a purchase whose request this device has lost. If the stall has none, no answer comes.
+    pub fn query_purchase(&mut self, now: Instant, id: PurchaseId) {
+        self.add_inquiry(now, Question::Purchase(id), false);
+    }
+
+    /// Stops asking about `subject`.
+    pub fn cancel_inquiry(&mut self, subject: Subject) {
+        self.inquiries.remove(&subject);
+    }
+
+    fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) {
+        self.active_at = now;
+        self.inquiries.entry(question.get_subject()).or_insert(Inquiry::new(now, question, should_send_request));
+    }
+
+    /// Retries everything at once and without backoff, because the user has scanned the code again or the device has woken.
+    pub fn restart_retries(&mut self, now: Instant) {
+        (self.active_at, self.hello) = (now, self.hello.map(|_| (now, 0)));
+        self.inquiries.values_mut().for_each(|inquiry| (inquiry.due_at, inquiry.attempt_count) = (Some(now), 0));
+    }
+
+    /// Returns whether no purchase waits and nothing is unanswered.
+    pub fn is_idle(&self) -> bool {
+        self.hello.is_none() && self.inquiries.is_empty()
+    }
+
+    /// Processes a datagram, and returns whether it is this stall's. Pass every datagram that the device hears.
+    pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
+        match self.link.handle_datagram(now, peer, datagram) {
+            CustomerInput::Foreign => {
+                self.handle_foreign_datagram(peer);
+                return false;
+            }
+            CustomerInput::Incomplete => {}
+            CustomerInput::Frame(frame) => match codec::decode(&frame) {
+                Ok(Frame::Open { ciphertext }) if !self.is_idle() => {
+                    self.session.unseal_open(&ciphertext).into_iter().for_each(|open| self.handle_open(now, peer, open))
+                }
+                Ok(Frame::Share(share)) => self.handle_share(now, &share),
+                Ok(Frame::Roster(proof)) if !self.is_idle() => self.handle_roster_proof(proof),
+                _ => {}
+            },
+        }
+        true
+    }
+
+    /// A customer cannot read events. But idle voters are silent, so their traffic suggests that a request has arrived.
+    fn handle_foreign_datagram(&mut self, peer: PeerId) {
+        if self.presence.has_several_voters() && self.voter_peers.values().any(|&voter| voter == peer) {
+            let wait = self.presence.get_expected_wait();
+            for inquiry in self.inquiries.values_mut() {
+                if let Some(sent_at) = inquiry.unacknowledged_since.take() {
+                    inquiry.due_at = inquiry.due_at.max(Some(sent_at + wait));
+                }
+            }
+        }
+    }
+
+    fn handle_open(&mut self, now: Instant, peer: PeerId, open: Open) {
+        self.voter_peers.insert(open.voter_index, peer);
+        let was_unheard = self.get_stall_state(now) == StallState::Unheard;
+        if !self.presence.handle_open(now, open) {
+            return;
+        }
+        self.active_at = now;
+        self.hello = self.hello.map(|_| (now, 0));
+        for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.has_shares()) {
+            if inquiry.question.get_request().is_some() && (was_unheard || !inquiry.should_send_request) {
+                (inquiry.should_send_request, inquiry.due_at) = (true, Some(now));
+            }
+        }
+    }
+
+    fn handle_share(&mut self, now: Instant, share: &ResultShare) {
+        let is_answered =
+            |(subject, inquiry): (&Subject, &Inquiry)| inquiry.question.is_answered_by(share).then_some(*subject);
+        let subjects = Vec::from_iter(self.inquiries.iter().filter_map(is_answered));
+        let has_stopped = self.inquiries.values().any(|inquiry| inquiry.due_at.is_none());
+        if subjects.is_empty() && !has_stopped && !self.presence.is_confirmed_by(now, share) {
+            return;
+        }
+        let is_verified =
+            self.roster.as_ref().is_some_and(|roster| share.verify(&self.group, roster.get_voters(), &*self.verifier));
+        if is_verified {
+            self.presence.handle_share(now, share);
+        }
+        // The stall is in range again. A forged share only prolongs the slowest retries.
+        self.active_at = now;
+        self.inquiries.values_mut().for_each(|inquiry| inquiry.due_at = inquiry.due_at.or(Some(now)));
+        // The other voters store the result at about the same time.
+        let poll_at = now + RETRY_INTERVAL.max(self.presence.get_expected_wait() / 4);
+        for subject in &subjects {
+            let inquiry = self.inquiries.get_mut(subject).expect("the subject is a key of inquiries");
+            let is_first = !inquiry.has_shares();
+            inquiry.insert_share(share, is_verified);
+            if is_first {
+                (inquiry.due_at, inquiry.unacknowledged_since) = (Some(poll_at), None);
+            }
+        }
+        self.finish_inquiries(subjects);
+    }
+
+    fn handle_roster_proof(&mut self, proof: RosterProof) {
+        let (group, verifier) = (&self.group, &*self.verifier);
+        let Some(roster) = TrustedRoster::verify_proof(&self.code, group, self.roster.as_ref(), proof, verifier) else {
+            return;
+        };
+        for inquiry in self.inquiries.values_mut() {
+            inquiry.handle_new_roster(|share| share.verify(group, roster.get_voters(), verifier));
+        }
+        self.outputs.push_back(Output::Roster(roster.clone()));
+        self.roster = Some(roster);
+        self.finish_inquiries(self.inquiries.keys().copied().collect());
+    }
+
+    /// Reports those of `subjects` that a quorum has answered.
+    fn finish_inquiries(&mut self, subjects: Vec<Subject>) {
+        let Some(roster) = &self.roster else { return };
+        for subject in subjects {
+            let Some(output) = self.inquiries[&subject].find_output(&self.code, roster) else { continue };
+            let inquiry = self.inquiries.remove(&subject).expect("the subject is a key of inquiries");
+            if let Output::Answered { result: SaleResult::Applied { .. }, receipt, .. } = &output {
+                self.known_sources.extend(receipt.request.terms.draws.iter().map(|draw| draw.source));
+                self.revocations.retain(|_| !inquiry.should_send_request);
+            }
+            self.outputs.push_back(output);
+        }
+    }
+
+    /// Returns the next answer.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the next datagram to send. On unicast media its receivers are the addresses in the stall's code.
+    pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        if self.transmits.is_empty() && self.poll_timeout().is_some_and(|time| time <= now) {
+            self.send_query(now);
+        }
+        self.transmits.pop_front()
+    }
+
+    /// Returns when to call [`poll_transmit`](Self::poll_transmit).
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.inquiries.values().filter_map(|inquiry| inquiry.due_at).chain(self.get_hello_time()).min()
+    }
+
+    fn get_hello_time(&self) -> Option<Instant> {
+        self.hello.map(|(time, _)| time.max(self.presence.get_expiry()))
+    }
+
+    fn draw_retry_interval(&mut self, base: Duration, attempt_count: u32) -> Duration {
+        let backoff = 1 << attempt_count.saturating_sub(PROMPT_ATTEMPT_COUNT).min(u8::BITS);
+        (base.max(RETRY_INTERVAL) * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.25))
+    }
+
+    /// Sends everything that is due in one query.
+    fn send_query(&mut self, now: Instant) {
+        let mut parts = Vec::new();
+        if let Some((_, attempt_count)) = self.hello.filter(|_| self.get_hello_time() <= Some(now)) {
+            let due_at = now + self.draw_retry_interval(RETRY_INTERVAL, attempt_count + 1);
+            self.hello = Some((due_at, attempt_count.saturating_add(1)));
+            parts.push(Part::Hello);
+        }
+        let is_due =
+            |(subject, inquiry): (&Subject, &Inquiry)| Some((inquiry.due_at.filter(|&at| at <= now)?, *subject));
+        for (_, subject) in BTreeSet::from_iter(self.inquiries.iter().filter_map(is_due)) {
+            if codec::get_encoded_size(&parts) < FULL_QUERY_BYTES && parts.len() < Query::MAX_PARTS / 2 {
+                parts.extend(self.build_part(now, subject));
+            }
+        }
+        if parts.iter().any(|part| matches!(part, Part::Request { .. })) {
+            let revocations = self.revocations.iter().rev().take(MAX_REVOCATION_COUNT);
+            parts.splice(..0, revocations.cloned().map(Part::Revocation));
+        }
+        if parts.is_empty() {
+            return;
+        }
+        let (round, opened) = self.presence.prepare_round(now);
+        let is_present = self.get_stall_state(now) != StallState::Unheard;
+        let heard_voter = self.presence.get_heard_voters().choose(&mut self.rng).copied();
+        let query = Query {
+            first_voter: heard_voter.filter(|_| is_present).unwrap_or_else(|| self.rng.random()),
+            roster: self.roster.as_ref().map(|roster| roster.get_voters().compute_digest().into()),
+            trusted_epoch: self.roster.as_ref().map_or(self.code.epoch, TrustedRoster::get_epoch),
+            round,
+            opened,
+            parts,
+        };
+        let frame = codec::encode(&self.session.seal_query(&query));
+        let datagrams = self.link.seal_frame(&frame, ASSUMED_DELIVERY_RATIO).expect("the parts of a query are bounded");
+        self.transmits
+            .extend(datagrams.into_iter().map(|payload| Transmit { destination: Destination::Broadcast, payload }));
+    }
+
+    /// Returns the request or the poll for `subject`, and schedules its retry. Returns `None` if the retries stop.
+    fn build_part(&mut self, now: Instant, subject: Subject) -> Option<Part> {
+        let (clock_s, wait) = (self.presence.get_clock_s(now), self.presence.get_expected_wait());
+        let is_present = self.get_stall_state(now) != StallState::Unheard;
+        let inquiry = &self.inquiries[&subject];
+        let (request, attempt_count) = (inquiry.question.get_request(), inquiry.attempt_count.saturating_add(1));
+        let remaining_s =
+            request.zip(clock_s).and_then(|(request, clock_s)| request.terms.deadline_s.checked_sub(clock_s));
+        let is_stopped = remaining_s.is_none() && now - self.active_at >= SILENCE_TIMEOUT;
+        let part = match request.filter(|_| is_present && inquiry.should_send_request && !inquiry.has_shares()) {
+            // A stall that has lost its latest records may need the grants again.
+            Some(request) => Part::Request {
+                request: request.omit_grants(|source| attempt_count <= 2 && self.known_sources.contains(source)),
+                remaining_s: remaining_s.unwrap_or(0),
+            },
+            None => {
+                let quorum = self.roster.as_ref().map_or(0, |roster| roster.get_voters().get_quorum());
+                Part::Poll { subject, answered: inquiry.get_answered_voters(quorum) }
+            }
+        };
+        let is_request = matches!(part, Part::Request { .. });
+        let is_overheard = self.medium == Medium::Broadcast && self.presence.has_several_voters();
+        let base = match (is_request, inquiry.has_shares()) {
+            (true, _) if is_overheard => 2 * RETRY_INTERVAL,
+            (true, _) => wait,
+            (false, true) => wait / 4,
+            (false, false) => wait / 2,
+        };
+        let due_at = now + self.draw_retry_interval(base, attempt_count);
+        let inquiry = self.inquiries.get_mut(&subject)?;
+        (inquiry.due_at, inquiry.attempt_count) = ((!is_stopped).then_some(due_at), attempt_count);
+        inquiry.unacknowledged_since = is_request.then_some(now);
+        (!is_stopped).then_some(part)
+    }
+}
