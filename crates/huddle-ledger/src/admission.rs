@@ -2,7 +2,7 @@
 
 use huddle_types::{
     Account, AccountId, AccountStatus, Admission, Credential, EntryTag, InviteGrant, Join, MAX_VOTERS, Name, Operation,
-    PublicKey, Rejection,
+    PaymentSource, PublicKey, Rejection,
 };
 
 use crate::Ledger;
@@ -81,6 +81,11 @@ impl Ledger {
     }
 
     pub(crate) fn is_credential_used(&self, key: &PublicKey) -> bool {
+        self.is_account_credential(key) || self.is_source_applied(&PaymentSource::Ticket(*key))
+    }
+
+    /// Returns whether an active or archived account has used the invite or ticket with this `key`.
+    pub(crate) fn is_account_credential(&self, key: &PublicKey) -> bool {
         let fingerprint = self.compute_fingerprint(key);
         self.iter_accounts().any(|account| account.credentials.contains(&fingerprint))
             || self.state.archive.contains_credential(fingerprint)

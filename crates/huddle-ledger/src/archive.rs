@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::MAX_ACTIVE_ACCOUNTS;
 use crate::merkle::Accumulator;
+use crate::sales::TAKINGS;
 use crate::{Identity, Ledger, merkle};
 
 const SEGMENT_LENGTH: usize = 32;
@@ -194,7 +195,9 @@ impl Ledger {
     }
 
     fn can_archive(&self, account: &Account) -> bool {
-        !self.genesis.is_v4() || codec::get_encoded_size(account) <= MAX_ARCHIVED_BYTES
+        // A sale request cannot ask for a revival of the takings.
+        let receives_sales = self.genesis.accepts_sale_requests() && account.id == TAKINGS;
+        !receives_sales && (!self.genesis.is_v4() || codec::get_encoded_size(account) <= MAX_ARCHIVED_BYTES)
     }
 
     fn restart_customer_sweep(&mut self) {

@@ -68,7 +68,7 @@ pub(crate) fn check_conservation<'a>(
 
 impl Auditor<'_> {
     pub fn audit_active_accounts(&self, state: &State) -> Result<(), AuditError> {
-        check_conservation(state.accounts.values(), state.archive.net_transfers.saturating_neg())?;
+        check_conservation(state.accounts.values(), state.sales.net_total.saturating_sub(state.archive.net_transfers))?;
         state.accounts.values().try_for_each(|account| self.audit_account(account))
     }
 

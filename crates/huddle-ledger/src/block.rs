@@ -116,10 +116,10 @@ impl Ledger {
         })
     }
 
-    /// Returns whether a quorum has signed a checkpoint that differs from this ledger's state. Further events would get
-    /// other results here than in the group, so the caller must execute none.
+    /// Returns whether a quorum has signed a checkpoint that differs from this ledger's state, or the ledger lacks its
+    /// sales index. Further events would get other results here than in the group, so the caller must execute none.
     pub fn is_diverged(&self) -> bool {
-        self.mismatched_signers.len() >= self.roster.get_quorum()
+        self.mismatched_signers.len() >= self.roster.get_quorum() || self.get_missing_sales_head().is_some()
     }
 
     pub(crate) fn add_signature(&mut self, signer: &Voter, height: Height, signature: &Signature) {

@@ -88,11 +88,11 @@ impl Ledger {
         }
     }
 
-    /// Checks `terms` against the time of the executing event and of the last block.
-    pub(crate) fn check_deadline(&self, terms: &PurchaseTerms) -> Result<(), Rejection> {
-        let remaining_s = i64::from(terms.deadline_s) - self.block_times.event_clock_s;
+    /// Checks `deadline_s` against the time of the executing event and of the last block.
+    pub(crate) fn check_deadline(&self, deadline_s: u32) -> Result<(), Rejection> {
+        let remaining_s = i64::from(deadline_s) - self.block_times.event_clock_s;
         let max_remaining_s = i64::from(PurchaseTerms::MAX_TIMEOUT_S + CLOCK_TOLERANCE_S);
-        let is_in_time = (0..=max_remaining_s).contains(&remaining_s) && self.get_block_clock_s() <= terms.deadline_s;
+        let is_in_time = (0..=max_remaining_s).contains(&remaining_s) && self.get_block_clock_s() <= deadline_s;
         ensure(is_in_time, Rejection::Lapsed)
     }
 }

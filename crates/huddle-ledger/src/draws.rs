@@ -119,7 +119,7 @@ impl Ledger {
         self.adjust_takings_ticket_value(credit as Balance);
     }
 
-    fn adjust_takings_ticket_value(&mut self, change: Balance) {
+    pub(crate) fn adjust_takings_ticket_value(&mut self, change: Balance) {
         if self.genesis.restricts_ticket_value() {
             let ticket_value = &mut self.state.v5_extension.takings_ticket_value;
             *ticket_value = ticket_value.saturating_add_signed(change);

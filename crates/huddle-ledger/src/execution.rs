@@ -35,6 +35,7 @@ impl Ledger {
                 Item::CarriedPurchases(run) => {
                     self.expand_purchases(run).iter().for_each(|signed| self.execute_carried(signed));
                 }
+                Item::Sale(request) => self.execute_sale(request),
                 Item::RequestCheckpoint => self.schedule.is_requested = true,
                 Item::Expel(proof) => self.expel_account(proof),
                 Item::BlockTicket(proof) => self.block_ticket(proof),
@@ -60,6 +61,7 @@ impl Ledger {
             Item::Own(_) => true,
             Item::Carried(signed) => self.is_executable(signed),
             Item::CarriedPurchases(run) => self.expand_purchases(run).is_some_and(|signed| self.is_executable(&signed)),
+            Item::Sale(request) => self.can_execute_sale(request),
             Item::RequestCheckpoint => !self.schedule.is_requested,
             Item::Expel(proof) => self.can_expel(proof),
             Item::BlockTicket(proof) => self.check_double_draw_proof(proof).is_ok(),
@@ -211,6 +213,7 @@ impl Ledger {
             Operation::VoteToDissolve => {
                 is_open.and(ensure(self.genesis.is_v5() && self.can_vote_to_dissolve(sender), Rejection::NotHost))
             }
+            Operation::SaleRefund(refund) => is_open.and_then(|()| self.check_sale_refund(sender, refund)),
             Operation::Void { reason } if self.genesis.is_v5() => Err(*reason),
             Operation::Void { .. } => Err(Rejection::InvalidArgument),
         }
@@ -238,6 +241,7 @@ impl Ledger {
             Operation::Dissolve if self.is_host(sender) => self.dissolve_group(),
             Operation::Dissolve | Operation::VoteToDissolve => self.count_dissolve_vote(sender),
             Operation::Barrier { .. } => self.schedule.is_requested |= self.genesis.is_v3() && self.is_host(sender),
+            Operation::SaleRefund(refund) => self.apply_sale_refund(refund),
             Operation::Void { .. } => {}
         }
     }

@@ -8,6 +8,7 @@ use huddle_types::{
     InvalidGenesis, LogRecord, Name, OrderingState, PublicKey, Roster, Verifier, VoterId,
 };
 
+use crate::SalesIndex;
 use crate::archive::RevivalParts;
 use crate::block::CheckpointSchedule;
 use crate::clock::BlockTimes;
@@ -25,6 +26,8 @@ pub struct Ledger {
     pub(crate) verifier: Arc<dyn Verifier>,
     pub(crate) roster: Roster,
     pub(crate) state: State,
+    /// `state` holds only its head, so that a snapshot does not grow with the customers.
+    pub(crate) sales: SalesIndex,
     /// Returns to its default whenever a checkpoint starts, so snapshots omit it.
     pub(crate) schedule: CheckpointSchedule,
     /// The checkpoint that awaits a quorum, with the signatures ordered so far.
@@ -73,6 +76,7 @@ impl Ledger {
             verifier,
             roster,
             state,
+            sales: SalesIndex::default(),
             schedule: CheckpointSchedule::default(),
             pending: None,
             completed: None,

@@ -1,8 +1,8 @@
 //! Transfers and deposits. Each `apply_*` relies on its `check_*` for the bounds of its arithmetic.
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, DebitEvidence, Deposit, FundingSource, MAX_AMOUNT, Operation, Purpose,
-    RecordBody, Rejection, Transfer,
+    Account, AccountId, Amount, Balance, DebitEvidence, Deposit, FundingSource, MAX_AMOUNT, Operation, PaymentSource,
+    Purpose, RecordBody, Rejection, Transfer,
 };
 
 use crate::Ledger;
@@ -45,7 +45,7 @@ impl Ledger {
         match operation {
             Operation::Transfer(_) => {}
             _ if !self.genesis.is_v3() || transfer.get_draw().is_some() => return Err(Rejection::InvalidTicket),
-            Operation::Purchase(purchase) if !is_refund => self.check_deadline(&purchase.terms)?,
+            Operation::Purchase(purchase) if !is_refund => self.check_deadline(purchase.terms.deadline_s)?,
             _ => ensure(is_refund && matches!(operation, Operation::PurchaseRefund(_)), Rejection::InvalidRefund)?,
         }
         ensure(is_refund || !self.is_vendor_account(payer.id), Rejection::TakingsLocked)?;
@@ -109,6 +109,8 @@ impl Ledger {
         )?;
         let previous_total = payee.get_series_total(signed.series);
         ensure(previous_total.checked_add(deposit.amount) == Some(signed.total), Rejection::DepositUsed)?;
+        let source = PaymentSource::TopUp { payee: payee.key, series: signed.series };
+        ensure(!self.is_source_applied(&source), Rejection::DepositUsed)?;
         ensure(previous_total > 0 || payee.deposits.len() < MAX_DEPOSIT_SERIES, Rejection::LimitReached)?;
         check_credit(payee, deposit.amount)
     }

@@ -90,6 +90,21 @@ impl Ledger {
         ensure(transfer.amount <= remaining, Rejection::RefundTooLarge).map(|()| refunder)
     }
 
+    /// Returns `requested`, or else all of the `remaining` amount of a payment.
+    pub(crate) fn select_refund_amount(
+        &self,
+        requested: Option<Amount>,
+        remaining: Amount,
+    ) -> Result<Amount, PrepareError> {
+        let amount = requested.unwrap_or(remaining);
+        ensure(
+            remaining > 0 && amount <= remaining,
+            PrepareError::RefundTooLarge { remaining: self.genesis.currency.format_money(remaining) },
+        )?;
+        check_amount(amount)?;
+        Ok(amount)
+    }
+
     /// Returns the operation with which `refunder` refunds `amount`, or all that remains, of `record` at `position`.
     ///
     /// `pending` holds the operations of `refunder` that have no result yet. `proof` is the record's in the log of
@@ -113,12 +128,7 @@ impl Ledger {
         let remaining = (pending.map(|refund| refund.amount))
             .chain([get_refunded_total(self.get_account(payer).ok_or(PrepareError::Archived(payer))?, position)?])
             .fold(payment.amount, Amount::saturating_sub);
-        let amount = amount.unwrap_or(remaining);
-        ensure(
-            remaining > 0 && amount <= remaining,
-            PrepareError::RefundTooLarge { remaining: self.genesis.currency.format_money(remaining) },
-        )?;
-        check_amount(amount)?;
+        let amount = self.select_refund_amount(amount, remaining)?;
         let original = OriginalPayment {
             elapsed_s: record.elapsed_s,
             nonce: entry.nonce,

@@ -95,7 +95,8 @@ impl Ledger {
     /// conservation of money, and the signature behind every active account's credits and debits.
     ///
     /// The caller must already trust `checkpoint` to be certified: see [`crate::verify_chain`]. Execution continues
-    /// with the next block, under `checkpoint.roster`, and orders the checkpoint's signatures again.
+    /// with the next block, under `checkpoint.roster`, and orders the checkpoint's signatures again. A stall first needs
+    /// [`Self::attach_sales_index`].
     pub fn from_snapshot(
         genesis: Genesis,
         checkpoint: &Checkpoint,

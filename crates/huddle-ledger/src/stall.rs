@@ -11,6 +11,7 @@ use crate::execution::ensure;
 use crate::known_stalls::is_stall_of_same_vendor;
 use crate::money::check_credit;
 use crate::refund::get_refunded_total;
+use crate::sales::TAKINGS;
 use crate::{Ledger, VerifiedStatement};
 
 /// Bounds the list in each snapshot to 2 KiB. A staff statement also names the stalls beyond it.
@@ -68,18 +69,23 @@ impl Ledger {
         transfer: &Transfer,
         refunded_draws: &[Draw],
     ) -> Result<(), Rejection> {
-        let Some(ticket_value) = self.get_retained_ticket_value(debtor) else { return Ok(()) };
+        if self.get_retained_ticket_value(debtor).is_none() {
+            return Ok(());
+        }
         let mut returnable = refunded_draws.iter().map(|draw| draw.range.get_amount()).fold(0, Amount::saturating_add);
         if let Purpose::Refund(position) = transfer.get_purpose() {
             returnable =
                 returnable.saturating_sub(get_refunded_total(self.state.get_account(transfer.payee)?, position)?);
         }
-        let balance = self.get_account(debtor).map_or(0, |takings| Amount::try_from(takings.balance).unwrap_or(0));
-        ensure(transfer.amount <= balance, Rejection::InsufficientFunds)?;
-        ensure(
-            transfer.amount.saturating_sub(returnable) <= balance.saturating_sub(ticket_value),
-            Rejection::TakingsLocked,
-        )
+        self.check_takings_debit(transfer.amount, returnable)
+    }
+
+    /// Checks that the takings can bear `amount`, of which up to `returnable` goes back to tickets.
+    pub(crate) fn check_takings_debit(&self, amount: Amount, returnable: Amount) -> Result<(), Rejection> {
+        let balance = self.get_account(TAKINGS).map_or(0, |takings| Amount::try_from(takings.balance).unwrap_or(0));
+        ensure(amount <= balance, Rejection::InsufficientFunds)?;
+        let unrestricted = balance.saturating_sub(self.state.v5_extension.takings_ticket_value);
+        ensure(amount.saturating_sub(returnable) <= unrestricted, Rejection::TakingsLocked)
     }
 
     /// Returns whether a payment to `account` can apply. A vendor's account outlasts the device that opened it.

@@ -14,6 +14,7 @@ use crate::execution::conditions::NameCounts;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
 use crate::roster_plan::{RosterPlanner, Silence, StallPlanner};
+use crate::sales::SalesSummary;
 use crate::stall::price_codes::PaidPriceCodes;
 
 /// Everything that ordering and execution read, except the genesis record and the roster.
@@ -52,6 +53,9 @@ pub(crate) struct State {
     pub paid_price_codes: Option<VecDeque<(Fingerprint, AccountId)>>,
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub v5_extension: StateExtensionV5,
+    /// The default takes no bytes, and is the only value before a stall's first sale request.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub sales: SalesSummary,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -92,8 +96,11 @@ impl State {
     /// default.
     pub fn encode(&self) -> Vec<u8> {
         let codes = self.paid_price_codes.clone().unwrap_or_default();
-        if self.v5_extension != StateExtensionV5::default() {
-            codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner, codes, &self.v5_extension))
+        let v5_fields = (self, &self.extension, &self.v4_extension, &self.stall_planner, &codes, &self.v5_extension);
+        if self.sales != SalesSummary::default() {
+            codec::encode(&(v5_fields, self.sales))
+        } else if self.v5_extension != StateExtensionV5::default() {
+            codec::encode(&v5_fields)
         } else if self.paid_price_codes.is_some() {
             codec::encode(&(self, &self.extension, &self.v4_extension, &self.stall_planner, codes))
         } else if self.stall_planner != StallPlanner::default() {
@@ -125,6 +132,9 @@ impl State {
         }
         if !remainder.is_empty() {
             (state.paid_price_codes, state.v5_extension) = (None, codec::decode_prefix(&mut remainder)?);
+        }
+        if !remainder.is_empty() {
+            state.sales = codec::decode_prefix(&mut remainder)?;
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

@@ -307,6 +307,7 @@ impl Ledger {
             verifier: _,
             roster,
             state,
+            sales,
             schedule,
             pending,
             completed: _,
@@ -319,7 +320,7 @@ impl Ledger {
             elapsed_s,
         } = self;
         let block = (silence_reports, block_times, revival_parts, new_records, elapsed_s);
-        format!("{:#?}", (genesis, group, roster, state, schedule, pending, mismatched_signers, block))
+        format!("{:#?}", (genesis, group, roster, state, sales, schedule, pending, mismatched_signers, block))
     }
 
     /// Replays `tail` as the verification of a statement does.

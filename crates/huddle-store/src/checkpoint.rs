@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use huddle_ledger::{BlockOutcome, Ledger};
+use huddle_ledger::{BlockOutcome, Ledger, SalesIndex};
 use huddle_types::{Certificate, Checkpoint, Frontier};
 use serde::{Deserialize, Serialize};
 
 use crate::database::Database;
 use crate::journal::Cutoff;
+use crate::sales::StoredSales;
 use crate::{Result, Store, Table};
 
 const STATE: Table<(), Arc<CheckpointState>> = Table::new("store.checkpoint_state");
@@ -39,17 +40,21 @@ struct Pending {
     state: Arc<CheckpointState>,
     cutoff: Cutoff,
     own_record_count: Option<u64>,
+    sales: SalesIndex,
 }
 
 pub(crate) struct Checkpoints {
     certified: Option<CertifiedState>,
     pending: Option<Pending>,
+    /// The sales index at `certified`.
+    sales: StoredSales,
 }
 
 impl Checkpoints {
     pub fn load(database: &Database) -> Result<Self> {
         let rows = database.get_row(&CERTIFICATE, &())?.zip(database.get_row(&STATE, &())?);
-        Ok(Self { certified: rows.map(|(certificate, state)| CertifiedState { certificate, state }), pending: None })
+        let certified = rows.map(|(certificate, state)| CertifiedState { certificate, state });
+        Ok(Self { certified, pending: None, sales: StoredSales::load(database)? })
     }
 }
 
@@ -57,6 +62,11 @@ impl Store {
     /// Returns the latest certified checkpoint, at which the stored log ends and the journal starts.
     pub fn get_certified_state(&self) -> Option<&CertifiedState> {
         self.checkpoints.certified.as_ref()
+    }
+
+    /// Returns the sales index at [`Self::get_certified_state`]. Replaying the journal appends the later entries.
+    pub fn get_certified_sales(&self) -> &SalesIndex {
+        self.checkpoints.sales.get_index()
     }
 
     /// Returns the checkpoint that started after [`Self::get_certified_state`], with its state and frontier.
@@ -105,6 +115,7 @@ impl Store {
             state,
             cutoff: Cutoff { frontier, next_voter_id: ledger.next_voter_id() },
             own_record_count: self.count_own_records(ledger)?,
+            sales: ledger.sales().clone(),
         })
     }
 
@@ -112,6 +123,7 @@ impl Store {
         self.flush_log(pending.checkpoint.log_length, pending.own_record_count)?;
         self.prune_journal(&pending.cutoff)?;
         self.database.put_row(&STATE, &(), &pending.state);
+        self.checkpoints.sales.save_index(&mut self.database, pending.sales);
         self.set_certified(CertifiedState { certificate, state: pending.state })
     }
 

@@ -17,6 +17,7 @@ mod log;
 mod memory_disk;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 mod page_cache;
+mod sales;
 mod store;
 mod sync_observer;
 mod table;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Admission, Amount, Deposit, Draw, EntryTag, Fingerprint, InclusionProof, Memo, Name, Nonce, Position,
-    Purchase, PurchaseTerms, Rejection,
+    Purchase, PurchaseTerms, Rejection, SaleRefund,
 };
 
 /// The content of an account entry.
@@ -55,6 +55,8 @@ pub enum Operation {
     },
     /// Counts toward a quorum of the roster that ends the order, also if the sender is a host by then.
     VoteToDissolve,
+    /// From a host of a stall: returns all or part of a [`crate::SaleRecord`] to its tickets and top-ups.
+    SaleRefund(SaleRefund),
 }
 
 impl Operation {
@@ -69,6 +71,19 @@ impl Operation {
             Self::Transfer(transfer) => Some(transfer),
             Self::Purchase(purchase) | Self::PurchaseRefund(purchase) => Some(&purchase.transfer),
             _ => None,
+        }
+    }
+
+    /// Returns the refund of a sale request, if this operation is one.
+    pub fn as_sale_refund(&self) -> Option<&SaleRefund> {
+        if let Self::SaleRefund(refund) = self { Some(refund) } else { None }
+    }
+
+    /// Returns the position of the payment or sale request that this operation refunds.
+    pub fn get_refunded_position(&self) -> Option<Position> {
+        match self.as_transfer().map(Transfer::get_purpose) {
+            Some(Purpose::Refund(position)) => Some(position),
+            _ => self.as_sale_refund().map(|refund| refund.position),
         }
     }
 

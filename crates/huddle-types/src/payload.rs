@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AbridgedPurchases, AccountId, Amount, ArchivedAccount, Condition, DoubleDrawProof, EntryDigest, EntryTag,
-    ForkProof, Genesis, GroupId, Hash, Height, Operation, PublicKey, SecretKey, Signature, SignedHeader,
+    ForkProof, Genesis, GroupId, Hash, Height, Operation, PublicKey, SaleRequest, SecretKey, Signature, SignedHeader,
     TicketRevocation, Verifier, VoterId, codec,
 };
 
@@ -91,6 +91,8 @@ pub enum Item {
     TrackPriceCodes,
     /// Makes the state of a vendor's stall list another stall of that vendor, so that settlement expects its statement.
     ListStall(Box<Genesis>),
+    /// A purchase of a customer without an account.
+    Sale(Box<SaleRequest>),
 }
 
 /// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered
@@ -140,10 +142,11 @@ impl Item {
         }
     }
 
-    /// Returns the number of account entries in the item.
+    /// Returns the number of account entries and sale requests in the item.
     pub fn count_entries(&self) -> usize {
         match self {
             Self::CarriedPurchases(run) => run.count_purchases(),
+            Self::Sale(_) => 1,
             _ => self.get_entries().map_or(0, |entries| entries.operations.len()),
         }
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, Amount, ArchivedAccount, Balance, DoubleDrawProof, EntryTag, Epoch, ForkProof, Genesis, Nonce,
-    Operation, Rejection, RemovalReason, TicketRevocation, TimestampMs, Transfer, VoterId,
+    Operation, Rejection, RemovalReason, SaleRecord, TicketRevocation, TimestampMs, Transfer, VoterId,
 };
 
 /// The index of a record in the log, from 0.
@@ -19,7 +19,8 @@ pub struct LogRecord {
     pub body: RecordBody,
 }
 
-/// The content of a [`LogRecord`]. Only an applied transfer, `Funded`, `RefundFunded` and `Returned` change balances.
+/// The content of a [`LogRecord`]. Only an applied transfer, sale or refund, `Funded`, `RefundFunded` and `Returned`
+/// change balances.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordBody {
@@ -109,6 +110,8 @@ pub enum RecordBody {
         /// Whether `sender` made the request. Otherwise it is the debtor.
         is_withdrawal: bool,
     },
+    /// A request of a customer without an account, and its result. An applied one credits the takings.
+    Sale(Box<SaleRecord>),
 }
 
 /// How money enters a group.
@@ -162,6 +165,16 @@ impl LogRecord {
         if let RecordBody::Entry(entry) = &self.body { Some(entry) } else { None }
     }
 
+    /// Returns the sale request and its result, if this record is one.
+    pub fn as_sale_record(&self) -> Option<&SaleRecord> {
+        if let RecordBody::Sale(sale) = &self.body { Some(sale) } else { None }
+    }
+
+    /// Returns the reason if this record is a rejected entry or sale request.
+    pub fn get_rejection(&self) -> Option<Rejection> {
+        self.as_entry().and_then(|entry| entry.rejection).or_else(|| self.as_sale_record()?.rejection)
+    }
+
     /// Returns the payer and the transfer, if this record is an applied transfer.
     pub fn as_applied_transfer(&self) -> Option<(AccountId, &Transfer)> {
         let entry = self.as_entry().filter(|entry| entry.rejection.is_none())?;
@@ -170,9 +183,10 @@ impl LogRecord {
 
     /// Returns whether this record is an applied payment to the takings of the stall of `genesis`.
     pub fn is_sale(&self, genesis: &Genesis) -> bool {
-        self.as_applied_transfer().is_some_and(|(_, transfer)| {
-            Some(transfer.payee) == genesis.get_takings_account() && transfer.get_original().is_none()
-        })
+        self.as_sale_record().is_some_and(|sale| sale.rejection.is_none())
+            || self.as_applied_transfer().is_some_and(|(_, transfer)| {
+                Some(transfer.payee) == genesis.get_takings_account() && transfer.get_original().is_none()
+            })
     }
 
     /// Returns the distinct accounts in whose history this record belongs. [`crate::Account::record_count`] counts
@@ -190,6 +204,7 @@ impl LogRecord {
             | RecordBody::HostAppointed(account)
             | RecordBody::Revived(account) => vec![*account],
             RecordBody::RefundFunded { takings, host, .. } => vec![*takings, *host],
+            RecordBody::Sale(_) => vec![AccountId(0)],
             RecordBody::Archived(archived) => vec![archived.account.id],
             RecordBody::TicketBlocked(_) | RecordBody::TicketRevoked(_) | RecordBody::Dissolved => Vec::new(),
         }
@@ -203,6 +218,7 @@ impl EntryRecord {
             // The ledger checks these three first, so with any other result the payee is a distinct active account.
             (_, Some(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment)) => {}
             (Operation::AppointHost(host), None) => accounts.push(*host),
+            (Operation::SaleRefund(_), None) => accounts.push(AccountId(0)),
             (operation, rejection) => {
                 accounts.extend(operation.as_transfer().map(|transfer| transfer.payee));
                 let request = operation.as_request().filter(|_| rejection.is_none());

@@ -119,6 +119,8 @@ pub enum Rejection {
     PriceCodeExpired,
     /// this stall has recorded too many visits with the ticket, which keeps its value elsewhere; pay with another ticket
     TicketVisitLimit,
+    /// a purchase with this id, amount and reference already has a result, and was not paid again
+    RepeatedId,
 }
 
 impl Rejection {

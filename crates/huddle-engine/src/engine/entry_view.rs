@@ -3,7 +3,8 @@
 use huddle_ledger::get_refunded_total;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason, Transfer,
+    AccountId, Amount, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason, SaleTerms,
+    Transfer,
 };
 
 use super::Engine;
@@ -22,7 +23,10 @@ fn get_removal_code(reason: RemovalReason) -> &'static str {
 fn get_kind(body: &RecordBody) -> EntryKind {
     match body {
         RecordBody::Entry(entry) => match entry.operation {
-            Operation::Transfer(_) | Operation::Purchase(_) | Operation::PurchaseRefund(_) => EntryKind::Transfer,
+            Operation::Transfer(_)
+            | Operation::Purchase(_)
+            | Operation::PurchaseRefund(_)
+            | Operation::SaleRefund(_) => EntryKind::Transfer,
             Operation::Deposit(_) => EntryKind::Deposit,
             Operation::Join(_) => EntryKind::Join,
             Operation::Resume { .. } => EntryKind::Resume,
@@ -35,6 +39,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::Barrier { .. } => EntryKind::Barrier,
             Operation::Void { .. } => EntryKind::Void,
         },
+        RecordBody::Sale(_) => EntryKind::Transfer,
         RecordBody::Funded { .. } => EntryKind::Funded,
         RecordBody::Left { .. } => EntryKind::Left,
         RecordBody::VoterAdded { .. } => EntryKind::VoterAdded,
@@ -59,8 +64,20 @@ fn get_purpose(record: &LogRecord) -> Purpose {
         | RecordBody::Entry(EntryRecord { operation: Operation::CancelRequest(request), .. }) => {
             Purpose::Request(*request)
         }
+        RecordBody::Entry(EntryRecord { operation: Operation::SaleRefund(refund), .. }) => {
+            Purpose::Refund(refund.position)
+        }
         RecordBody::Entry(entry) => entry.operation.as_transfer().map_or(Purpose::Payment, Transfer::get_purpose),
         _ => Purpose::Payment,
+    }
+}
+
+/// A customer without an account is known by its name and the key of its first ticket or top-up.
+fn build_customer_label(terms: Option<&SaleTerms>) -> AccountLabel {
+    AccountLabel {
+        id: AccountLabel::NO_ACCOUNT,
+        key: terms.and_then(|terms| Some(*terms.draws.first()?.source.get_key())),
+        name: terms.map(|terms| terms.name.to_string()).unwrap_or_default(),
     }
 }
 
@@ -73,27 +90,40 @@ impl Engine {
     ) -> StoreResult<EntryView> {
         let (counterparty, amount, reference) = match &record.body {
             RecordBody::Entry(entry) => self.describe_operation(&entry.operation),
+            RecordBody::Sale(sale) => {
+                let terms = &sale.request.terms;
+                (self.ledger.genesis().get_takings_account(), Some(terms.get_amount()), terms.memo.as_str())
+            }
             RecordBody::ShareCancelled { counterparty, amount, .. } => (Some(*counterparty), Some(*amount), ""),
             RecordBody::Funded { amount, .. } | RecordBody::Returned { amount, .. } => (None, Some(*amount), ""),
             RecordBody::RefundFunded { host, amount, .. } => (Some(*host), Some(*amount), ""),
             _ => (None, None, ""),
         };
-        let rejection = record.as_entry().and_then(|entry| entry.rejection);
+        let rejection = record.get_rejection();
         let reason = match record.body {
             RecordBody::VoterRemoved { reason, .. } => Some(get_removal_code(reason)),
             _ => rejection.map(|rejection| rejection.get_code()),
         };
         let purpose = get_purpose(record);
-        let account = match record.body {
-            RecordBody::ShareCancelled { sender, .. } => Some(sender),
-            _ => record.get_involved_accounts().first().copied(),
+        let account = match &record.body {
+            RecordBody::Sale(sale) => Some(build_customer_label(Some(&sale.request.terms))),
+            RecordBody::ShareCancelled { sender, .. } => Some(self.get_account_label(*sender)?),
+            _ => record.get_involved_accounts().first().map(|&id| self.get_account_label(id)).transpose()?,
+        };
+        let counterparty = match record.as_entry().and_then(|entry| entry.operation.as_sale_refund()) {
+            Some(refund) => {
+                let refunded = self.store.get_record(refund.position)?;
+                let sale = refunded.as_ref().and_then(LogRecord::as_sale_record);
+                Some(build_customer_label(sale.map(|sale| &sale.request.terms)))
+            }
+            None => counterparty.map(|id| self.get_account_label(id)).transpose()?,
         };
         Ok(EntryView {
             position,
             unix_time_ms: record.get_time_ms(self.ledger.genesis()),
             kind: get_kind(&record.body),
-            account: account.map(|id| self.get_account_label(id)).transpose()?,
-            counterparty: counterparty.map(|id| self.get_account_label(id)).transpose()?,
+            account,
+            counterparty,
             amount,
             reference: reference.to_owned(),
             order_number: self.find_sale_position(position, record)?.map(format_order_number),
@@ -110,17 +140,27 @@ impl Engine {
     /// Returns the position of the sale that `record`, at `position`, is or refunds.
     fn find_sale_position(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Position>> {
         let genesis = self.ledger.genesis();
-        let (Some(takings), Some(entry)) = (genesis.get_takings_account(), record.as_entry()) else { return Ok(None) };
-        let Purpose::Refund(payment) = get_purpose(record) else {
+        let (Some(takings), Some(entry), Purpose::Refund(payment)) =
+            (genesis.get_takings_account(), record.as_entry(), get_purpose(record))
+        else {
             return Ok(record.is_sale(genesis).then_some(position));
         };
-        if entry.account == takings || self.ledger.find_host_key(entry.account).is_none() {
-            return Ok((entry.account == takings).then_some(payment));
+        if entry.account == takings || entry.operation.as_sale_refund().is_some() {
+            return Ok(Some(payment));
+        }
+        // No record follows a rejected refund, so only its own content gives the same answer before and after backfill.
+        if entry.rejection.is_some() {
+            return Ok((entry.operation.get_refunded_terms().is_some()
+                || !entry.operation.get_refunded_draws().is_empty())
+            .then_some(payment));
+        }
+        if self.ledger.find_host_key(entry.account).is_none() {
+            return Ok(None);
         }
         // Another host refunds sales, which the takings fund in the next record, and payments to its own account.
         let is_sale = if let Some(refunded) = self.store.get_record(payment)? {
             refunded.is_sale(genesis)
-        } else if let Some(next) = self.store.get_record(position + 1)?.filter(|_| entry.rejection.is_none()) {
+        } else if let Some(next) = self.store.get_record(position + 1)? {
             matches!(next.body, RecordBody::RefundFunded { .. })
         } else {
             // The till's history has every sale.
@@ -131,6 +171,9 @@ impl Engine {
 
     /// Returns the sum of the refunds of `record` at `position`, if it is an applied payment.
     pub(super) fn find_refunded_amount(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Amount>> {
+        if let Some(sale) = record.as_sale_record() {
+            return Ok(sale.rejection.is_none().then(|| self.ledger.sales().get_refunded_total(position)));
+        }
         let payment = record.as_applied_transfer().filter(|(_, transfer)| transfer.get_original().is_none());
         let Some((payer, _)) = payment else { return Ok(None) };
         Ok(self.find_account_state(payer)?.and_then(|account| get_refunded_total(&account, position).ok()))
@@ -143,6 +186,7 @@ impl Engine {
         }
         match operation {
             Operation::Deposit(deposit) => (self.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
+            Operation::SaleRefund(refund) => (None, Some(refund.amount), refund.memo.as_str()),
             Operation::AppointHost(host) => (Some(*host), None, ""),
             _ => operation
                 .as_request()

@@ -1,7 +1,7 @@
 //! Payment requests, split expenses and refunds.
 
 use huddle_ledger::{PrepareError, split_expense};
-use huddle_types::{AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Purpose, Split};
+use huddle_types::{AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Split};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -59,6 +59,19 @@ impl Engine {
         amount: Option<Amount>,
         memo: Memo,
     ) -> Result<Operation, Unprepared> {
+        let iter_pending = || self.outbox.iter_operations(self.get_final_nonce());
+        let has_pending_refund = iter_pending().any(|operation| operation.get_refunded_position() == Some(position));
+        let defer_if_pending = |result| match result {
+            Err(PrepareError::RefundTooLarge { .. }) if has_pending_refund => Err(Unprepared::EarlierEntry),
+            result => Ok(result?),
+        };
+        if amount.is_none() && has_pending_refund {
+            return Err(Unprepared::EarlierEntry);
+        }
+        if self.ledger.sales().find_sale(position).is_some() {
+            let own = self.get_own_id();
+            return defer_if_pending(self.ledger.prepare_sale_refund(own, position, amount, memo, iter_pending()));
+        }
         let record = match self.get_final_record(position) {
             Err(Error::LogUnavailable { .. }) if self.may_lack_refundable_payment(position) => {
                 return Err(Unprepared::Unproven(position));
@@ -66,18 +79,10 @@ impl Engine {
             Err(Error::LogUnavailable { .. }) => return Err(PrepareError::NotRefundable(position).into()),
             result => result?,
         };
-        let mut transfers = self.outbox.iter_operations(self.get_final_nonce()).filter_map(Operation::as_transfer);
-        let has_pending_refund = transfers.any(|transfer| transfer.get_purpose() == Purpose::Refund(position));
-        if amount.is_none() && has_pending_refund {
-            return Err(Unprepared::EarlierEntry);
-        }
         let proof =
             self.store.build_inclusion_proof(position, self.ledger.get_checkpointed_length()).map_err(Error::from)?;
-        let pending = self.outbox.iter_operations(self.get_final_nonce());
-        match self.ledger.prepare_refund(self.get_own_id(), (position, &record, proof), amount, memo, pending) {
-            Err(PrepareError::RefundTooLarge { .. }) if has_pending_refund => Err(Unprepared::EarlierEntry),
-            result => Ok(result?),
-        }
+        let payment = (position, &record, proof);
+        defer_if_pending(self.ledger.prepare_refund(self.get_own_id(), payment, amount, memo, iter_pending()))
     }
 
     /// Returns whether the missing record at `position` may be a payment to this account, or a sale of its stall.

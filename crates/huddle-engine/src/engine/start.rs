@@ -220,6 +220,7 @@ pub(super) fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Ver
     let result = match store.get_certified_state() {
         Some(stored) => {
             Ledger::from_snapshot(genesis, &stored.certificate.checkpoint, &stored.state.snapshot, verifier)
+                .and_then(|mut ledger| ledger.attach_sales_index(store.get_certified_sales().clone()).map(|()| ledger))
         }
         None => Ledger::from_genesis(genesis, verifier).map_err(Into::into),
     };

@@ -91,6 +91,11 @@ pub struct AccountLabel {
     pub name: String,
 }
 
+impl AccountLabel {
+    /// The `id` of a stall's customer that pays without an account. Its `key` is that of its first ticket or top-up.
+    pub const NO_ACCOUNT: u32 = u32::MAX;
+}
+
 /// A final entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

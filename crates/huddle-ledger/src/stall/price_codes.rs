@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use huddle_types::{AccountId, Fingerprint, Hash, Operation, Position, Price, Rejection, Transfer};
+use huddle_types::{AccountId, Amount, Fingerprint, Hash, Operation, Position, Price, Rejection, Transfer};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -62,32 +62,46 @@ impl PaidPriceCodes {
 }
 
 impl Ledger {
-    fn compute_price_fingerprint(&self, transfer: &Transfer) -> Fingerprint {
-        let hash = Hash::compute("huddle/price-code", &(transfer.payee, transfer.amount, transfer.get_memo()));
-        Fingerprint::compute(&self.group, &hash.0)
+    fn compute_price_fingerprint(&self, payee: AccountId, amount: Amount, memo: &str) -> Fingerprint {
+        Fingerprint::compute(&self.group, &Hash::compute("huddle/price-code", &(payee, amount, memo)).0)
     }
 
-    /// Returns the fingerprint and the log length of the price code that `operation` pays in a version-5 group.
-    fn find_price_code(&self, operation: &Operation) -> Option<(Fingerprint, Position)> {
-        let transfer = operation.as_transfer().filter(|each| self.genesis.is_v5() && each.get_original().is_none())?;
-        let log_length = Price::parse_log_length(transfer.get_memo())?;
-        Some((self.compute_price_fingerprint(transfer), log_length))
+    /// Checks that a payment with these fields pays no price code of a version-5 group that is paid or expired.
+    pub(crate) fn check_unpaid_price(&self, payee: AccountId, amount: Amount, memo: &str) -> Result<(), Rejection> {
+        let Some(log_length) = Price::parse_log_length(memo) else { return Ok(()) };
+        // Such a code would make the codes that are created later expire.
+        ensure(log_length <= self.state.log.length(), Rejection::PriceCodeExpired)?;
+        self.state
+            .v5_extension
+            .price_codes
+            .check_unpaid(self.compute_price_fingerprint(payee, amount, memo), log_length)
+    }
+
+    /// Records the price code of an applied payment with these fields in a version-5 group, if it has one.
+    pub(crate) fn record_paid_price(&mut self, payee: AccountId, amount: Amount, memo: &str) {
+        if let Some(log_length) = Price::parse_log_length(memo) {
+            let (code, clock_s) = (self.compute_price_fingerprint(payee, amount, memo), self.get_block_clock_s());
+            self.state.v5_extension.price_codes.insert_code(code, log_length, clock_s);
+        }
+    }
+
+    /// Returns the transfer of `operation` in a version-5 group, unless it is a refund.
+    fn find_v5_payment<'a>(&self, operation: &'a Operation) -> Option<&'a Transfer> {
+        operation.as_transfer().filter(|each| self.genesis.is_v5() && each.get_original().is_none())
     }
 
     /// Returns the fingerprint of the price code that `operation` pays in an older group that tracks them.
     fn find_legacy_price_code(&self, operation: &Operation) -> Option<Fingerprint> {
         let Operation::Purchase(purchase) = operation else { return None };
         let is_tracked = !self.genesis.is_v5() && self.state.paid_price_codes.is_some();
-        (is_tracked && Price::is_legacy_reference(purchase.transfer.get_memo()))
-            .then(|| self.compute_price_fingerprint(&purchase.transfer))
+        let (Transfer { payee, amount, .. }, memo) = (&purchase.transfer, purchase.transfer.get_memo());
+        (is_tracked && Price::is_legacy_reference(memo)).then(|| self.compute_price_fingerprint(*payee, *amount, memo))
     }
 
     /// Checks that `payer` can still pay the price code of `operation`, if it has one.
     pub(crate) fn check_price_code(&self, payer: AccountId, operation: &Operation) -> Result<(), Rejection> {
-        if let Some((code, log_length)) = self.find_price_code(operation) {
-            // Such a code would make the codes that are created later expire.
-            ensure(log_length <= self.state.log.length(), Rejection::PriceCodeExpired)?;
-            return self.state.v5_extension.price_codes.check_unpaid(code, log_length);
+        if let Some(payment) = self.find_v5_payment(operation) {
+            return self.check_unpaid_price(payment.payee, payment.amount, payment.get_memo());
         }
         let Some(code) = self.find_legacy_price_code(operation) else { return Ok(()) };
         let mut paid_codes = self.state.paid_price_codes.iter().flatten();
@@ -96,9 +110,8 @@ impl Ledger {
 
     /// Records that `payer` has paid the price code of the applied `operation`, if it has one.
     pub(crate) fn record_price_payment(&mut self, payer: AccountId, operation: &Operation) {
-        if let Some((code, log_length)) = self.find_price_code(operation) {
-            let clock_s = self.get_block_clock_s();
-            self.state.v5_extension.price_codes.insert_code(code, log_length, clock_s);
+        if let Some(payment) = self.find_v5_payment(operation) {
+            self.record_paid_price(payment.payee, payment.amount, payment.get_memo());
         } else if let Some(code) = self.find_legacy_price_code(operation)
             && let Some(paid_codes) = &mut self.state.paid_price_codes
             && !paid_codes.contains(&(code, payer))

@@ -1,0 +1,195 @@
+//! Executes the requests of customers without an account, and their refunds.
+//!
+//! Invariants: a request has at most one record, and a purchase id at most one that is not `repeated_id`. The applied
+//! draws on a source are disjoint, and less their refunds they never exceed its value.
+
+use huddle_types::{
+    AccountId, Amount, Balance, IndexEntry, IndexHead, IndexedDraw, IndexedSale, Memo, Operation, PaymentSource,
+    Position, RecordBody, Rejection, SaleRecord, SaleRefund, SaleRequest, SaleResult, SaleTerms,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::execution::ensure;
+use crate::money::{check_amount, check_credit};
+use crate::{Ledger, PrepareError, SalesIndex, SnapshotError};
+
+/// A stall dissolves once its sales index has this many entries, so that its statement stays a valid proof file.
+pub const MAX_SALES_INDEX_LENGTH: u32 = 500_000;
+
+/// The account that receives every sale.
+pub(crate) const TAKINGS: AccountId = AccountId(0);
+
+/// What a snapshot holds of the [`SalesIndex`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SalesSummary {
+    pub head: IndexHead,
+    /// [`SalesIndex::get_net_total`].
+    pub net_total: i128,
+}
+
+impl From<&SalesIndex> for SalesSummary {
+    fn from(index: &SalesIndex) -> Self {
+        Self { head: index.head(), net_total: index.get_net_total() }
+    }
+}
+
+fn sum_ticket_parts(sale: &IndexedSale, parts: impl IntoIterator<Item = Amount>) -> Amount {
+    sale.draws.iter().zip(parts).filter(|(draw, _)| !draw.is_top_up).map(|(_, part)| part).sum()
+}
+
+impl Ledger {
+    /// The stall's sales index. It is empty from [`Self::from_snapshot`] until [`Self::attach_sales_index`].
+    pub fn sales(&self) -> &SalesIndex {
+        &self.sales
+    }
+
+    /// Returns the head of the sales index that this ledger needs before it can execute events, if it lacks it.
+    pub fn get_missing_sales_head(&self) -> Option<IndexHead> {
+        Some(self.state.sales.head).filter(|head| *head != self.sales.head())
+    }
+
+    /// Gives a restored ledger the sales index to which its snapshot commits.
+    pub fn attach_sales_index(&mut self, index: SalesIndex) -> Result<(), SnapshotError> {
+        ensure(SalesSummary::from(&index) == self.state.sales, SnapshotError::Inconsistent("sales index"))?;
+        self.sales = index;
+        Ok(())
+    }
+
+    /// Returns the result of the request with `terms`, or `None` while it can still get a record. It checks no signature.
+    pub fn find_sale_result(&self, terms: &SaleTerms) -> Option<SaleResult> {
+        let is_closed = |source: &PaymentSource| self.sales.is_source_closed(&source.compute_fingerprint(&self.group));
+        let is_refused = || self.state.is_dissolved || terms.draws.iter().any(|draw| is_closed(&draw.source));
+        (self.sales.find_request(&terms.compute_sale_id(&self.group)))
+            .or_else(|| (self.get_missing_sales_head().is_none() && is_refused()).then_some(SaleResult::NeverOrdered))
+    }
+
+    /// Returns `request` without the grants that this ledger and all later ones do not need.
+    pub fn abridge_request(&self, request: &SaleRequest) -> SaleRequest {
+        request.omit_grants(|source| self.is_source_applied(source))
+    }
+
+    /// Returns whether an applied sale has drawn on `source`.
+    pub(crate) fn is_source_applied(&self, source: &PaymentSource) -> bool {
+        self.sales.find_source_value(&source.compute_fingerprint(&self.group)).is_some()
+    }
+
+    /// Returns the value of each source, unless one is unknown, differs from its grant or excludes its draw.
+    fn find_source_values(&self, request: &SaleRequest) -> Option<Vec<Amount>> {
+        (request.iter_draws())
+            .map(|(draw, authorization)| {
+                let granted = authorization.grant.map(|grant| grant.value);
+                let value = self.sales.find_source_value(&draw.source.compute_fingerprint(&self.group)).or(granted)?;
+                let is_in_range = draw.get_range().end <= draw.source.get_offset_limit(value);
+                (is_in_range && granted.is_none_or(|granted| granted == value)).then_some(value)
+            })
+            .collect()
+    }
+
+    /// Returns whether `request` is authentic and would get a record now.
+    pub(crate) fn can_execute_sale(&self, request: &SaleRequest) -> bool {
+        self.genesis.accepts_sale_requests()
+            && self.find_sale_result(&request.terms).is_none()
+            && self.find_source_values(request).is_some()
+            && request.verify_signatures(&self.genesis, &self.group, &*self.verifier)
+    }
+
+    /// Executes a `request` that passed [`Self::can_execute_sale`].
+    pub(crate) fn execute_sale(&mut self, request: &SaleRequest) {
+        let Some(values) = self.find_source_values(request) else { return };
+        let mut sale = IndexedSale::new(&self.group, self.state.log.length(), &request.terms, values, None);
+        sale.rejection = self.check_sale(&request.terms, &sale).err();
+        let record = SaleRecord { request: request.clone(), rejection: sale.rejection };
+        self.append_record(RecordBody::Sale(Box::new(record)));
+        if sale.rejection.is_none() {
+            self.record_paid_price(TAKINGS, sale.get_amount(), request.terms.memo.as_str());
+            self.state.get_account_mut(TAKINGS).balance += sale.get_amount() as Balance;
+            let ticket_value = sum_ticket_parts(&sale, sale.draws.iter().map(|draw| draw.amount));
+            self.adjust_takings_ticket_value(ticket_value as Balance);
+        }
+        self.append_index_entry(IndexEntry::Sale(sale));
+    }
+
+    fn check_sale(&self, terms: &SaleTerms, sale: &IndexedSale) -> Result<(), Rejection> {
+        ensure(self.sales.find_purchase(&sale.purchase).is_none(), Rejection::RepeatedId)?;
+        let takings = self.state.get_account(TAKINGS)?;
+        ensure(self.can_receive_payments(takings), Rejection::RecipientClosed)?;
+        self.check_deadline(terms.deadline_s)?;
+        self.check_unpaid_price(TAKINGS, sale.get_amount(), terms.memo.as_str())?;
+        for (draw, indexed) in terms.draws.iter().zip(&sale.draws) {
+            self.check_sale_draw(&draw.source, indexed)?;
+        }
+        self.check_draw_limit(sum_ticket_parts(sale, sale.draws.iter().map(|draw| draw.amount)))?;
+        check_credit(takings, sale.get_amount())
+    }
+
+    /// A source pays either through an account or through requests, so that the stall never holds more than its value.
+    fn check_sale_draw(&self, source: &PaymentSource, draw: &IndexedDraw) -> Result<(), Rejection> {
+        match source {
+            PaymentSource::Ticket(key) => {
+                ensure(!self.is_ticket_blocked(key), Rejection::TicketBlocked)?;
+                ensure(!self.is_account_credential(key), Rejection::TicketUsed)?;
+            }
+            PaymentSource::TopUp { payee, series } => {
+                let account = self.find_account_id(payee).map(|id| self.state.get_account(id)).transpose()?;
+                ensure(account.is_none_or(|account| account.get_series_total(*series) == 0), Rejection::DepositUsed)?;
+            }
+        }
+        ensure(!self.sales.is_drawn(draw.source, draw.get_range()), Rejection::DrawOverlap)?;
+        let net_drawn = self.sales.get_source_status(&draw.source).net_drawn;
+        ensure(net_drawn.saturating_add(draw.amount) <= draw.value, Rejection::InsufficientFunds)
+    }
+
+    fn append_index_entry(&mut self, entry: IndexEntry) {
+        self.sales.append_entry(entry);
+        self.state.sales = SalesSummary::from(&self.sales);
+        if self.sales.head().length >= MAX_SALES_INDEX_LENGTH {
+            self.dissolve_group();
+        }
+    }
+
+    /// Returns the applied sale at `position`, if `sender` may refund it, and the amount that is not refunded.
+    fn find_refundable_sale(&self, sender: AccountId, position: Position) -> Option<(&IndexedSale, Amount)> {
+        let sale = self.sales.find_applied_sale(position)?;
+        let remaining = sale.get_amount() - self.sales.get_refunded_total(position);
+        self.iter_refundable_payees(sender).any(|payee| payee == TAKINGS).then_some((sale, remaining))
+    }
+
+    /// Returns the part of a further refund of `amount` of `sale` that goes back to tickets.
+    fn compute_returned_ticket_value(&self, sale: &IndexedSale, amount: Amount) -> Amount {
+        let earlier_total = self.sales.get_refunded_total(sale.position);
+        sum_ticket_parts(sale, sale.split_refunds(earlier_total + amount))
+            - sum_ticket_parts(sale, sale.split_refunds(earlier_total))
+    }
+
+    pub(crate) fn check_sale_refund(&self, sender: AccountId, refund: &SaleRefund) -> Result<(), Rejection> {
+        let (sale, remaining) = self.find_refundable_sale(sender, refund.position).ok_or(Rejection::InvalidRefund)?;
+        check_amount(refund.amount)?;
+        ensure(refund.amount <= remaining, Rejection::RefundTooLarge)?;
+        self.check_takings_debit(refund.amount, self.compute_returned_ticket_value(sale, refund.amount))
+    }
+
+    pub(crate) fn apply_sale_refund(&mut self, &SaleRefund { position, amount, .. }: &SaleRefund) {
+        let Some(sale) = self.sales.find_applied_sale(position) else { return };
+        self.adjust_takings_ticket_value(-(self.compute_returned_ticket_value(sale, amount) as Balance));
+        self.state.get_account_mut(TAKINGS).balance -= amount as Balance;
+        self.append_index_entry(IndexEntry::Refund { position, amount });
+    }
+
+    /// Returns the operation with which `refunder` refunds `amount`, or all that remains, of the sale request at
+    /// `position`. `pending` holds the operations of `refunder` that have no result yet.
+    pub fn prepare_sale_refund<'a>(
+        &self,
+        refunder: AccountId,
+        position: Position,
+        amount: Option<Amount>,
+        memo: Memo,
+        pending: impl IntoIterator<Item = &'a Operation>,
+    ) -> Result<Operation, PrepareError> {
+        let (_, remaining) =
+            self.find_refundable_sale(refunder, position).ok_or(PrepareError::NotRefundable(position))?;
+        let pending = pending.into_iter().filter_map(Operation::as_sale_refund);
+        let pending = pending.filter(|refund| refund.position == position).map(|refund| refund.amount);
+        let amount = self.select_refund_amount(amount, pending.fold(remaining, Amount::saturating_sub))?;
+        Ok(Operation::SaleRefund(SaleRefund { position, amount, memo }))
+    }
+}
