@@ -87,10 +87,13 @@ impl RepairRate {
         compute_requested_ratio(&limit_deficit(*feedback, self.covered_loss)) > self.typical_ratio
     }
 
-    /// Raises the ratio as far as `spare_bytes` per turn allow, which the shortest period leaves unused.
-    pub fn use_spare_airtime(&mut self, spare_bytes: f64) {
+    /// Raises the ratio as far as `turn_bytes` allow, which the shortest period leaves for an event of `event_bytes` and its
+    /// symbols. The ratio applies to each chunk of an event, so long events get no spare symbols.
+    pub fn use_spare_airtime(&mut self, turn_bytes: f64, event_bytes: f64) {
+        let chunk_bytes = Repair::CHUNK_BYTES as f64;
         // Half a symbol is for the coverage.
-        self.ratio = self.ratio.max((spare_bytes / Repair::CHUNK_BYTES as f64 - 0.5).min(MAX_SPARE_RATIO));
+        let symbol_count = ((turn_bytes - event_bytes) / chunk_bytes - 0.5).min(MAX_SPARE_RATIO);
+        self.ratio = self.ratio.max(symbol_count / (event_bytes / chunk_bytes).floor().max(1.0));
     }
 
     /// Serves the `typical` voter at the least latency, and each of `neighbors` if the group can afford that. This node

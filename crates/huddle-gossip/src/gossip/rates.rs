@@ -144,9 +144,11 @@ impl Gossip {
             round_trip,
         );
         if self.unicast.is_none() {
-            let available_bytes =
-                min_interval.as_secs_f64() * channel.bytes_per_s * channel.airtime_share * (1.0 - GUARANTEED_FRACTION);
-            self.repair_rate.use_spare_airtime(available_bytes - channel.frame_overhead_bytes - self.mean_event_bytes);
+            // The airtime that `min_interval` leaves for the requests of non-voters is not spare.
+            let interval = self.pacer.compute_min_interval(self.typical_round_trip, self.pool.table.get_voters().len());
+            let turn_budget_bytes =
+                interval.as_secs_f64() * channel.bytes_per_s * channel.airtime_share * (1.0 - GUARANTEED_FRACTION);
+            self.repair_rate.use_spare_airtime(turn_budget_bytes - channel.frame_overhead_bytes, self.mean_event_bytes);
             let elapsed = (now - self.rates_updated_at).min(period.max(round_trip));
             self.relay.update_reports(elapsed, period, self.audible_fraction);
             // A report asks for events like a summary does.
