@@ -115,6 +115,11 @@ impl BlockBuilder {
         ancestors
     }
 
+    /// Returns whether a slot of this block has released `id`.
+    pub fn is_released(&self, id: VertexId) -> bool {
+        self.get_generation(id).is_some()
+    }
+
     fn get_generation(&self, id: VertexId) -> Option<Generation> {
         *self.generations[id.voter].get(id.index())?
     }

@@ -9,7 +9,7 @@ use huddle_types::{
 use crate::admission::{Admission, MAX_DEPTH, Sponsors};
 use crate::block::BlockBuilder;
 use crate::creation::{self, Tips};
-use crate::dag::{Dag, FORKED};
+use crate::dag::{Dag, FORKED, VertexId};
 use crate::election::{Decision, Election, PASSING_VOTER_COUNT};
 use crate::forks::ForkDetector;
 use crate::incomplete::IncompleteEvents;
@@ -358,7 +358,7 @@ impl Consensus {
     /// A voter may always have one unordered event with a payload, which wakes an idle group.
     pub fn should_create_event(&self, creator: VoterId, has_payload: bool) -> bool {
         let Some(voter) = self.find_complete_voter(creator) else { return false };
-        let has_own_live_payload = self.dag.iter_voter(voter).any(|id| self.dag.get_vertex(id).has_payload);
+        let has_own_live_payload = self.dag.iter_voter(voter).any(|id| self.is_unordered_payload(id));
         // A refusal may hide a payload, and the limits rise only after the election has gone as far as it can.
         let has_refused_events = !self.admission.blocked_voters().is_empty();
         (has_payload && !has_own_live_payload)
@@ -401,7 +401,8 @@ impl Consensus {
         self.dag.scope().find_voter(id).filter(|_| incomplete_event.is_none())
     }
 
-    /// Returns whether an event with a payload awaits the end of its block. If not, the group may become idle.
+    /// Returns whether an event with a payload has no position yet. If not, the group may become idle, also within a block.
+    /// A caller that needs the block's end uses [`Self::can_advance_agreement`].
     ///
     /// Ignores the events of exposed forkers, which may never be ordered.
     pub fn has_unordered_payload(&self) -> bool {
@@ -411,7 +412,11 @@ impl Consensus {
     /// Iterates over the creators of the events that [`Self::has_unordered_payload`] counts.
     pub fn iter_payload_creators(&self) -> impl Iterator<Item = VoterId> {
         let citable = self.dag.insertion_order().iter().filter(|id| !self.forks.exposed_voters().contains(id.voter));
-        citable.filter(|&&id| self.dag.get_vertex(id).has_payload).map(|id| self.dag.scope().voter_ids[id.voter])
+        citable.filter(|&&id| self.is_unordered_payload(id)).map(|id| self.dag.scope().voter_ids[id.voter])
+    }
+
+    fn is_unordered_payload(&self, id: VertexId) -> bool {
+        self.dag.get_vertex(id).has_payload && !self.block.as_ref().is_some_and(|block| block.is_released(id))
     }
 
     /// Returns whether so many other voters have seen a live event of `creator` that one of them is honest.

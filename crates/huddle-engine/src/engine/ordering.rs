@@ -8,7 +8,8 @@ use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Checkpoint, Event, EventId, EventRef, Instant, LogRecord, OrderingState, Roster, Sequence, VoterId,
+    AccountId, Checkpoint, Event, EventId, EventRef, Instant, Item, LogRecord, Operation, OrderingState, Roster,
+    Sequence, VoterId,
 };
 
 use super::Engine;
@@ -22,7 +23,7 @@ const RECENT_EVENT_COUNT: usize = 512;
 #[derive(Default)]
 pub(super) struct OrderState {
     pub own_account: Option<AccountId>,
-    /// [`huddle_ledger::Ledger::needs_blocks`] after the last block.
+    /// [`huddle_ledger::Ledger::needs_blocks`] after the last block, or whether an event since then [`needs_block_end`].
     pub needs_blocks: bool,
     pub recently_ordered: VecDeque<Arc<Event>>,
     /// Events of voters whose admission this node has not executed yet.
@@ -32,6 +33,22 @@ pub(super) struct OrderState {
     missing_requested_at: Instant,
     /// Each voter's lowest and highest sequence that consensus has refused. No held event may cite them.
     refused_ranges: BTreeMap<VoterId, (Sequence, Sequence)>,
+}
+
+/// Returns whether `event`, whose execution gave `records`, has an effect on the roster or the checkpoints. The ledger
+/// changes those only between blocks, whereas a payment is complete once it has its position.
+fn needs_block_end(event: &Event, records: &[LogRecord]) -> bool {
+    use Item::{CheckpointSignature, Expel, ReportSilence, RequestCheckpoint, YieldVote};
+    use Operation::{AppointHost, Barrier, Dissolve, Join, Leave, Resume, Suspend, VoteToDissolve};
+    let mut operations = records.iter().filter_map(LogRecord::as_entry).map(|entry| &entry.operation);
+    operations.any(|operation| {
+        matches!(
+            operation,
+            Join(_) | Resume { .. } | Suspend | Leave | AppointHost(_) | Dissolve | VoteToDissolve | Barrier { .. }
+        )
+    }) || event.body().payload.items.iter().any(|item| {
+        matches!(item, CheckpointSignature { .. } | RequestCheckpoint | Expel(_) | ReportSilence(_) | YieldVote)
+    })
 }
 
 impl Engine {
@@ -181,6 +198,7 @@ impl Engine {
                            nothing more; save its statement, delete the group and join it again";
             self.halt("state_mismatch", message.to_owned());
         }
+        self.order.needs_blocks |= needs_block_end(&event, &records);
         self.store.append_records(&self.ledger, &records)?;
         if self.order.recently_ordered.len() == RECENT_EVENT_COUNT {
             self.order.recently_ordered.pop_front();
