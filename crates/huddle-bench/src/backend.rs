@@ -2,14 +2,13 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::sync::Arc;
 
 use anyhow::Result;
 use huddle_engine::{
     EntryPage, EntryView, GroupSettings, LogHead, Metrics, Request, Status, SubmissionId, SubmissionState,
     SubmissionView,
 };
-use huddle_radio::{Placement, RadioFault, RadioStatistics};
+use huddle_radio::{CapturedFrame, Placement, RadioFault, RadioStatistics};
 use huddle_types::{BearerTicket, ForkProof, Instant, Invite, PeerId, SecretKey};
 use serde::{Deserialize, Serialize};
 
@@ -235,7 +234,7 @@ pub trait Backend {
     fn get_radio_statistics(&mut self) -> RadioStatistics;
 
     /// Returns the frames captured since the previous call, and captures until the next call if `is_enabled`.
-    fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>>;
+    fn capture_frames(&mut self, is_enabled: bool) -> Vec<CapturedFrame>;
 
     /// Marks the start of load, from which CPU time counts.
     fn start_measurement(&mut self) {}

@@ -137,6 +137,8 @@ pub enum Content {
     ControlTraffic { bytes: u64 },
     /// The group has formed and load starts.
     LoadStart,
+    /// A phase of the load or of the churn starts, or the load stops.
+    PhaseBoundary,
     /// The run ends.
     End,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
@@ -10,8 +11,9 @@ use huddle_radio::RadioStatistics;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::analysis::{Distribution, Findings, TransferCounts, Violation};
+use crate::analysis::{Distribution, Findings, IntervalFigures, TransferCounts, Violation};
 use crate::backend::ResourceUsage;
+use crate::driver::TotalsByKind;
 
 /// The figures that a simulation does not measure.
 const PROCESS_ONLY_KEYS: [&str; 2] = ["rss_bytes_max", "cpu_cores_mean"];
@@ -36,6 +38,8 @@ pub struct Report {
     pub airtime_ratio: f64,
     /// The radio's traffic during load.
     pub radio: RadioFigures,
+    /// That traffic by the kind of frame.
+    pub frame_kinds: BTreeMap<String, FrameKindFigures>,
     /// What the backend measured.
     #[serde(flatten)]
     pub resources: ResourceUsage,
@@ -93,6 +97,31 @@ impl RadioFigures {
             overflow_count: end.overflow_count - start.overflow_count,
             oversized_count: end.oversized_count - start.oversized_count,
         }
+    }
+}
+
+/// The traffic of one kind of frame during load.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FrameKindFigures {
+    /// Frames transmitted per second.
+    pub frames_per_s: f64,
+    /// The mean UDP payload of a frame.
+    pub frame_bytes_mean: f64,
+    /// Their airtime as a fraction of one channel. Collided frames count in full, and backoff does not count.
+    pub airtime_ratio: f64,
+}
+
+impl FrameKindFigures {
+    pub(crate) fn from_totals(totals: &TotalsByKind, duration: Duration, bitrate_bps: f64) -> BTreeMap<String, Self> {
+        let figures = totals.iter().map(|(&kind, totals)| {
+            let figures = Self {
+                frames_per_s: totals.frame_count as f64 / duration.as_secs_f64(),
+                frame_bytes_mean: totals.payload_bytes as f64 / totals.frame_count as f64,
+                airtime_ratio: 8.0 * totals.airtime_bytes as f64 / bitrate_bps / duration.as_secs_f64(),
+            };
+            (kind.to_owned(), figures)
+        });
+        figures.filter(|_| !duration.is_zero()).collect()
     }
 }
 
@@ -197,6 +226,13 @@ impl fmt::Display for Report {
             "\nradio: frames_per_s={frames_per_s:.1} frame_bytes_mean={frame_bytes_mean:.1} \
              collided_count={collided_count} overflow_count={overflow_count} oversized_count={oversized_count}"
         )?;
+        for (kind, FrameKindFigures { frames_per_s, frame_bytes_mean, airtime_ratio }) in &self.frame_kinds {
+            writeln!(
+                formatter,
+                "frame_kinds.{kind}: frames_per_s={frames_per_s:.1} frame_bytes_mean={frame_bytes_mean:.1} \
+                 airtime_ratio={airtime_ratio:.3}"
+            )?;
+        }
         let Self { name, seed, findings, is_converged, formation_ms, airtime_ratio, .. } = self;
         let Distribution { p50, p99, .. } = findings.latency_ms;
         write!(
@@ -222,6 +258,16 @@ impl fmt::Display for Findings {
         }
         if self.false_suspension_count > 0 {
             writeln!(formatter, "note: {} suspensions of voters that were present", self.false_suspension_count)?;
+        }
+        let mut intervals = Vec::from_iter(&self.intervals);
+        intervals.sort_by_key(|(start_s, _)| start_s.len());
+        for (start_s, IntervalFigures { submitted_per_s, final_per_s, latency_ms, arrival_ms }) in intervals {
+            writeln!(
+                formatter,
+                "intervals.{start_s}: submitted_per_s={submitted_per_s:.1} final_per_s={final_per_s:.1} \
+                 latency_ms.p99={:.0} arrival_ms.p99={:.0}",
+                latency_ms.p99, arrival_ms.p99
+            )?;
         }
         let distributions = [
             ("arrival_ms", self.arrival_ms),

@@ -15,6 +15,6 @@ mod topology;
 
 pub use config::{ConfigError, RadioConfig};
 pub use emulator::{Emulator, EmulatorStatistics};
-pub use model::{Delivery, Radio, RadioFault};
+pub use model::{CapturedFrame, Delivery, Radio, RadioFault};
 pub use statistics::{RadioStatistics, StationStatistics};
 pub use topology::{Partition, Placement};

@@ -19,6 +19,15 @@ use crate::loss::{LossModel, sample_event};
 use crate::statistics::RadioStatistics;
 use crate::topology::{Partition, Placement, Topology};
 
+/// A transmission that [`Radio::capture_frames`] returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CapturedFrame {
+    /// The station that sent it.
+    pub source: PeerId,
+    /// The datagram.
+    pub payload: Arc<[u8]>,
+}
+
 /// A change to one station's radio conditions. Each kind stays in force until the same kind is set again.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RadioFault {
@@ -92,7 +101,7 @@ pub struct Radio {
     access_point: Option<AccessPoint>,
     deliveries: BinaryHeap<ScheduledDelivery>,
     statistics: RadioStatistics,
-    captured_frames: Option<Vec<Arc<[u8]>>>,
+    captured_frames: Option<Vec<CapturedFrame>>,
 }
 
 impl Radio {
@@ -223,7 +232,7 @@ impl Radio {
 
     /// Returns the frames captured since the previous call, and captures each transmission until the next call if
     /// `is_enabled`.
-    pub fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+    pub fn capture_frames(&mut self, is_enabled: bool) -> Vec<CapturedFrame> {
         std::mem::replace(&mut self.captured_frames, is_enabled.then(Vec::new)).unwrap_or_default()
     }
 
@@ -260,7 +269,7 @@ impl Radio {
     fn record_frame(&mut self, frame: &Frame) {
         self.statistics.record_frame(frame.source, frame.payload.len());
         if let Some(frames) = &mut self.captured_frames {
-            frames.push(frame.payload.clone());
+            frames.push(CapturedFrame { source: frame.source, payload: frame.payload.clone() });
         }
     }
 

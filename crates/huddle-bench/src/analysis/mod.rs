@@ -2,21 +2,25 @@
 
 mod checker;
 mod faults;
+mod intervals;
 mod members;
 mod timeline;
 mod transfers;
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use self::checker::Checker;
 pub use self::checker::{Promise, Violation};
 use self::faults::Backlogs;
+pub use self::intervals::IntervalFigures;
 use self::members::Members;
 use self::timeline::Timeline;
 pub use self::transfers::TransferCounts;
-use self::transfers::Transfers;
+use self::transfers::{Sample, Transfers};
 use crate::backend::{NodeId, TransferId};
-use crate::history::Record;
+use crate::history::{Content, Record};
 
 /// The state of the analysis of one group.
 #[derive(Default)]
@@ -26,11 +30,17 @@ pub struct GroupAnalysis {
     timeline: Timeline,
     backlogs: Backlogs,
     checker: Checker,
+    /// The start of the load, of each of its phases, and its end.
+    phase_boundaries_us: Vec<u64>,
 }
 
 impl GroupAnalysis {
     /// Processes the group's next record.
     pub fn handle_record(&mut self, record: &Record) {
+        let is_boundary = matches!(record.content, Content::LoadStart | Content::PhaseBoundary);
+        if is_boundary && self.phase_boundaries_us.last() < Some(&record.time_us) {
+            self.phase_boundaries_us.push(record.time_us);
+        }
         self.members.handle_record(record);
         self.checker.handle_record(record, &self.members, &self.transfers);
         let has_progressed = self.transfers.handle_record(record, &self.members);
@@ -96,6 +106,11 @@ impl Distribution {
         Self { count: samples.len(), p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
 
+    /// Summarizes the durations of those `samples` that satisfy `is_selected`, in milliseconds.
+    fn from_samples_where<'a>(samples: impl Iterator<Item = &'a Sample>, is_selected: fn(&Sample) -> bool) -> Self {
+        Self::from_micros(samples.filter(|sample| is_selected(sample)).map(|sample| sample.end_us - sample.submit_us))
+    }
+
     /// Summarizes `samples` in microseconds as milliseconds.
     pub fn from_micros(samples: impl Iterator<Item = u64>) -> Self {
         Self::from_samples(samples, 1000.0)
@@ -119,6 +134,8 @@ pub struct Findings {
     pub refusal_count: u64,
     /// From a join, wake or return until the member's first transfer is final at both ends.
     pub arrival_ms: Distribution,
+    /// The figures between the phases of load and churn, by each interval's start in seconds. Empty without phases.
+    pub intervals: BTreeMap<String, IntervalFigures>,
     /// From a wake or return until the member reports the prefix that the group had at that moment.
     pub catch_up_ms: Distribution,
     /// The airtime of all the group's requests, replies and urgent bulk data during each such interval.
@@ -148,6 +165,7 @@ impl Findings {
     /// Combines `groups`, each of which has processed its whole history.
     pub fn from_groups(groups: &[&GroupAnalysis]) -> Self {
         let list_transfers = || groups.iter().map(|group| &group.transfers);
+        let list_samples = || list_transfers().flat_map(|group| &group.samples);
         let list_timelines = || groups.iter().map(|group| &group.timeline);
         let list_catch_ups = || groups.iter().flat_map(|group| &group.members.catch_ups);
         let exposures: Vec<bool> =
@@ -156,13 +174,12 @@ impl Findings {
         Self {
             violations: groups.iter().flat_map(|group| group.list_violations()).cloned().collect(),
             transfers: TransferCounts::from_groups(list_transfers()),
-            latency_ms: Distribution::from_micros(list_transfers().flat_map(|group| &group.latencies_us).copied()),
-            unaffected_latency_ms: Distribution::from_micros(
-                list_transfers().flat_map(|group| &group.unaffected_latencies_us).copied(),
-            ),
+            latency_ms: Distribution::from_samples_where(list_samples(), |sample| sample.is_latency),
+            unaffected_latency_ms: Distribution::from_samples_where(list_samples(), |sample| sample.is_unaffected),
             interrupted_count: list_transfers().map(|group| group.interrupted_count).sum(),
             refusal_count: list_transfers().map(|group| group.refusal_count).sum(),
-            arrival_ms: Distribution::from_micros(list_transfers().flat_map(|group| &group.arrivals_us).copied()),
+            arrival_ms: Distribution::from_samples_where(list_samples(), |sample| sample.is_arrival),
+            intervals: intervals::compute_intervals(groups),
             catch_up_ms: Distribution::from_micros(list_catch_ups().map(|sample| sample.duration_us)),
             catch_up_bytes: Distribution::from_samples(list_catch_ups().map(|sample| sample.bytes), 1.0),
             suspension_ms: Distribution::from_micros(list_timelines().flat_map(|group| &group.suspensions_us).copied()),

@@ -28,13 +28,20 @@ pub(super) struct Transfer {
     pub state: State,
 }
 
-/// A transfer whose time until it is final at both ends is being measured.
+/// The time from a transfer's submission until it is final at both ends, and the figures for which it counts.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub submit_us: u64,
+    pub end_us: u64,
+    pub is_latency: bool,
+    pub is_unaffected: bool,
+    pub is_arrival: bool,
+}
+
+/// A transfer whose [`Sample`] has no end yet.
 struct OpenSample {
     payment: Payment,
-    submit_us: u64,
-    is_latency: bool,
-    is_unaffected: bool,
-    is_arrival: bool,
+    sample: Sample,
     first_reporter: Option<NodeId>,
 }
 
@@ -49,9 +56,7 @@ pub(super) struct Transfers {
     pub by_id: BTreeMap<TransferId, Transfer>,
     /// The pending transfers of each payer that has any.
     pub pending: BTreeMap<NodeId, BTreeSet<TransferId>>,
-    pub latencies_us: Vec<u64>,
-    pub unaffected_latencies_us: Vec<u64>,
-    pub arrivals_us: Vec<u64>,
+    pub samples: Vec<Sample>,
     pub interrupted_count: u64,
     pub refusal_count: u64,
     open_samples: BTreeMap<TransferId, OpenSample>,
@@ -71,15 +76,8 @@ impl Transfers {
                 self.interrupted_count += u64::from(!is_latency);
                 let is_affected = |node| self.affected_members.is_affected(node, submit_us);
                 let is_unaffected = is_latency && !is_affected(payment.payer) && !is_affected(payment.payee);
-                let sample = OpenSample {
-                    payment,
-                    submit_us,
-                    is_latency,
-                    is_unaffected,
-                    is_arrival: is_first,
-                    first_reporter: None,
-                };
-                self.open_samples.insert(id, sample);
+                let sample = Sample { submit_us, end_us: submit_us, is_latency, is_unaffected, is_arrival: is_first };
+                self.open_samples.insert(id, OpenSample { payment, sample, first_reporter: None });
             }
             Content::Final { id, transfer: FinalTransfer { position, result, .. } } => {
                 if let Some(sample) = self.open_samples.get_mut(&id)
@@ -98,7 +96,7 @@ impl Transfers {
             }
             Content::FaultStart { .. } => {
                 let samples = self.open_samples.values_mut().filter(|sample| sample.involves_node(record.node));
-                samples.for_each(|sample| sample.is_unaffected = false);
+                samples.for_each(|open| open.sample.is_unaffected = false);
             }
             Content::Notice => self.interrupt_samples(record.node),
             Content::Depart { cause, is_permanent } => {
@@ -138,15 +136,12 @@ impl Transfers {
     }
 
     fn complete_sample(&mut self, id: TransferId, now_us: u64) {
-        let Some(sample) = self.open_samples.remove(&id) else { return };
-        self.latencies_us.extend(sample.is_latency.then_some(now_us - sample.submit_us));
-        self.unaffected_latencies_us.extend(sample.is_unaffected.then_some(now_us - sample.submit_us));
-        self.arrivals_us.extend(sample.is_arrival.then_some(now_us - sample.submit_us));
+        self.samples.extend(self.open_samples.remove(&id).map(|open| Sample { end_us: now_us, ..open.sample }));
     }
 
     fn interrupt_samples(&mut self, node: NodeId) {
         let samples = self.open_samples.extract_if(.., |_, sample| sample.involves_node(node));
-        self.interrupted_count += samples.filter(|(_, sample)| sample.is_latency).count() as u64;
+        self.interrupted_count += samples.filter(|(_, open)| open.sample.is_latency).count() as u64;
     }
 }
 

@@ -147,6 +147,7 @@ impl Generator {
         let changes_per_s = if has_turnover { self.choose_value(&[(0.2, 1), (0.5, 1)]) } else { 0.0 };
         Churn {
             resident_count: 0,
+            phases: Vec::new(),
             hourly_ratio: (changes_per_s * 3600.0 / self.member_count as f64).round(),
             silent_ratio: if has_turnover { 0.0 } else { 0.7 },
             asleep_ratio: self.choose_value(&[(0.0, 7), (0.1, 2), (0.3, 1)]),

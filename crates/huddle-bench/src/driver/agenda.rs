@@ -14,6 +14,9 @@ pub(super) enum Action {
     CreateGroup,
     Join(Box<Invite>),
     SetRate(f64),
+    SetChurn {
+        hourly_ratio: f64,
+    },
     SubmitRandomTransfer,
     SubmitFirstTransfer(NodeId),
     /// One of churn's alternating departures and joins.

@@ -1,5 +1,7 @@
 //! Random joins, departures and sleeps.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -14,6 +16,17 @@ impl Group {
     pub(super) fn plan_churn(&mut self) {
         self.plan_membership_change(false);
         self.plan_random_sleep();
+        for phase in &self.scenario.churn.phases {
+            let time = self.now + Duration::from_secs_f64(phase.at_s);
+            self.agenda.insert_action(time, Action::SetChurn { hourly_ratio: phase.hourly_ratio });
+        }
+    }
+
+    /// Changes the rate of joins and departures from now on.
+    pub(super) fn set_churn(&mut self, hourly_ratio: f64) {
+        self.scenario.churn.hourly_ratio = hourly_ratio;
+        self.agenda.remove_actions(|action| matches!(action, Action::ChangeMembership { .. }));
+        self.plan_membership_change(self.is_join_due);
     }
 
     /// Departures and joins alternate, which keeps the group at its initial size or one below.
@@ -51,12 +64,13 @@ impl Group {
     }
 
     fn plan_membership_change(&mut self, is_join: bool) {
+        self.is_join_due = is_join;
         let rate_per_s = self.scenario.churn.hourly_ratio * self.scenario.group.members as f64 / 3600.0;
         self.agenda.insert_arrival(self.now, rate_per_s, &mut self.churn_rng, Action::ChangeMembership { is_join });
     }
 
     fn plan_random_sleep(&mut self) {
-        let churn = self.scenario.churn;
+        let churn = &self.scenario.churn;
         let member_rate_per_s = churn.asleep_ratio / (1.0 - churn.asleep_ratio) / churn.sleep_mean_s;
         let rate_per_s = member_rate_per_s * self.list_possible_sleepers().len() as f64;
         self.agenda.insert_arrival(self.now, rate_per_s, &mut self.churn_rng, Action::StartRandomSleep);

@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::agenda::{Action, Agenda};
+use super::airtime::FrameClassifier;
 use super::audit::Audit;
 use super::joining::Joining;
 use super::load::Load;
@@ -57,6 +58,11 @@ pub struct Group {
     pub(super) audit: Audit,
     pub(super) fault_rng: Xoshiro256PlusPlus,
     pub(super) churn_rng: Xoshiro256PlusPlus,
+    /// Whether churn's next change of membership is a join.
+    pub(super) is_join_due: bool,
+    pub(super) frame_classifier: Option<FrameClassifier>,
+    /// Whether a member was catching up when the present step began.
+    pub(super) had_returning_member: bool,
     pub(super) fault_count: u32,
     pub(super) started_fault_counts: BTreeMap<FaultKind, u64>,
     pub(super) analysis: GroupAnalysis,
@@ -91,6 +97,9 @@ impl Group {
             audit: Audit::default(),
             fault_rng: create_rng("faults"),
             churn_rng: create_rng("churn"),
+            is_join_due: false,
+            frame_classifier: None,
+            had_returning_member: false,
             fault_count: 0,
             started_fault_counts: BTreeMap::new(),
             analysis: GroupAnalysis::default(),
@@ -158,6 +167,7 @@ impl Group {
     /// Stops load and churn, and wakes the members that churn put to sleep. Scheduled faults still end on time.
     pub fn stop_load(&mut self) {
         self.stage = Stage::Draining;
+        self.add_group_record(self.now, Content::PhaseBoundary);
         (self.joining.waiting_count, self.joining.customer_count) = (0, 0);
         self.agenda.remove_actions(|action| !matches!(action, Action::EndFault { .. }));
         for action in self.agenda.remove_actions(|action| matches!(action, Action::EndFault { is_churn: true, .. })) {
@@ -234,7 +244,14 @@ impl Group {
         match action {
             Action::CreateGroup => self.create_group(),
             Action::Join(invite) => self.join_group(invite),
-            Action::SetRate(transfers_per_s) => self.set_rate(transfers_per_s),
+            Action::SetRate(transfers_per_s) => {
+                self.add_group_record(self.now, Content::PhaseBoundary);
+                self.set_rate(transfers_per_s);
+            }
+            Action::SetChurn { hourly_ratio } => {
+                self.add_group_record(self.now, Content::PhaseBoundary);
+                self.set_churn(hourly_ratio);
+            }
             Action::SubmitRandomTransfer => self.submit_random_transfer(),
             Action::SubmitFirstTransfer(node) => self.submit_first_transfer(node),
             Action::ChangeMembership { is_join } => self.change_membership(is_join),

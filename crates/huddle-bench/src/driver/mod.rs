@@ -1,6 +1,7 @@
 //! Drives load, churn and faults against a [`Backend`], and records the history.
 
 mod agenda;
+mod airtime;
 mod audit;
 mod churn;
 mod faults;
@@ -20,12 +21,13 @@ use anyhow::{Context, Result, ensure};
 use huddle_radio::RadioStatistics;
 use huddle_types::Instant;
 
+pub(crate) use self::airtime::TotalsByKind;
 pub use self::group::Group;
 use self::group::IdCounters;
 pub(crate) use self::load::draw_zipf;
 use crate::analysis::Findings;
 use crate::backend::Backend;
-use crate::report::{EngineFigures, RadioFigures, Report};
+use crate::report::{EngineFigures, FrameKindFigures, RadioFigures, Report};
 use crate::scenario::Scenario;
 
 /// The interval at which the driver reacts to observations. Commands keep their exact times within a step.
@@ -60,6 +62,7 @@ pub struct Driver<B> {
     now: Instant,
     load_start: Instant,
     radio_at_load_start: RadioStatistics,
+    frame_totals: TotalsByKind,
 }
 
 impl<B: Backend> Driver<B> {
@@ -75,6 +78,7 @@ impl<B: Backend> Driver<B> {
             history: None,
             now: Instant(0),
             load_start: Instant(0),
+            frame_totals: TotalsByKind::new(),
         }
     }
 
@@ -179,6 +183,11 @@ impl<B: Backend> Driver<B> {
             drain_ms,
             airtime_ratio: radio_at_load_end.compute_airtime_ratio(&self.radio_at_load_start),
             radio: RadioFigures::from_interval(&self.radio_at_load_start, &radio_at_load_end),
+            frame_kinds: FrameKindFigures::from_totals(
+                &self.frame_totals,
+                load_end - self.load_start,
+                self.scenario.radio.bitrate_bps as f64,
+            ),
             resources,
             engine: EngineFigures::from_nodes(self.groups.iter().flat_map(|group| group.list_metrics(true))),
             attackers: EngineFigures::from_nodes(self.groups.iter().flat_map(|group| group.list_metrics(false))),
@@ -200,13 +209,25 @@ impl<B: Backend> Driver<B> {
                 self.backend.schedule_command(time, node, command);
             }
         }
-        let frames = self.backend.capture_frames(self.groups.iter().any(Group::has_returning_member));
-        self.groups.iter_mut().for_each(|group| group.record_control_traffic(self.now, &frames));
+        self.record_traffic();
         for observation in self.backend.advance_to(deadline)? {
             self.groups[self.node_groups[observation.node.0 as usize]].handle_observation(observation);
         }
         self.now = deadline;
         self.write_records()
+    }
+
+    fn record_traffic(&mut self) {
+        let mut frames_by_group = vec![Vec::new(); self.groups.len()];
+        for frame in self.backend.capture_frames(true) {
+            // A test may add stations of its own.
+            if let Some(&index) = self.node_groups.get(frame.source.0 as usize) {
+                frames_by_group[index].push(frame);
+            }
+        }
+        for (group, frames) in self.groups.iter_mut().zip(frames_by_group) {
+            group.record_traffic(self.now, &frames, &mut self.frame_totals);
+        }
     }
 
     fn write_records(&mut self) -> Result<()> {

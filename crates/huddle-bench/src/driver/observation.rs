@@ -1,11 +1,10 @@
 //! Turns what clients see into history records, and reacts to it.
 
-use std::sync::Arc;
-
 use huddle_engine::{AccountLabel, EntryKind, EntryResult, EntryView, LogHead, Phase, Status};
-use huddle_link::Inspector;
-use huddle_types::{Instant, Medium};
+use huddle_radio::CapturedFrame;
+use huddle_types::Instant;
 
+use super::airtime::{FrameClassifier, TotalsByKind, count_airtime_bytes};
 use super::group::{Group, Stage};
 use super::matcher::FinalReport;
 use super::member::{Funding, Presence};
@@ -38,18 +37,30 @@ impl Group {
         }
     }
 
-    /// Records the airtime of those `frames` that are this group's requests, replies and urgent bulk data.
-    pub(super) fn record_control_traffic(&mut self, time: Instant, frames: &[Arc<[u8]>]) {
-        let Some(invite) = self.get_invite().filter(|_| !frames.is_empty() && self.has_returning_member()) else {
-            return;
-        };
-        let inspector = Inspector::new(&invite.group_key);
-        let radio = &self.scenario.radio;
-        let copy_count = if radio.medium == Medium::Broadcast && radio.relay_interval_ms > 0.0 { 2 } else { 1 };
-        let control_frames = frames.iter().filter(|frame| inspector.is_control_traffic(frame));
-        let bytes = control_frames.map(|frame| (frame.len() + radio.frame_overhead_bytes) as u64 * copy_count).sum();
-        if bytes > 0 {
-            self.add_group_record(time, Content::ControlTraffic { bytes });
+    /// Adds the `frames` that this group's nodes sent in the last step to `totals` during the load, and records the airtime
+    /// of their requests, replies and urgent bulk data while a member catches up.
+    pub(super) fn record_traffic(&mut self, time: Instant, frames: &[CapturedFrame], totals: &mut TotalsByKind) {
+        let has_returning_member = self.has_returning_member();
+        let is_catching_up =
+            std::mem::replace(&mut self.had_returning_member, has_returning_member) && has_returning_member;
+        if self.frame_classifier.is_none() {
+            self.frame_classifier = self.get_invite().map(|invite| FrameClassifier::new(invite, &self.scenario.radio));
+        }
+        let Some(classifier) = &mut self.frame_classifier else { return };
+        let mut control_bytes = 0;
+        for frame in frames {
+            let (kind, bytes) =
+                (classifier.classify_frame(time, frame), count_airtime_bytes(frame, &self.scenario.radio));
+            control_bytes += if kind == FrameClassifier::CONTROL { bytes } else { 0 };
+            if self.stage == Stage::Loaded {
+                let totals = totals.entry(kind).or_default();
+                totals.frame_count += 1;
+                totals.payload_bytes += frame.payload.len() as u64;
+                totals.airtime_bytes += bytes;
+            }
+        }
+        if is_catching_up && control_bytes > 0 {
+            self.add_group_record(time, Content::ControlTraffic { bytes: control_bytes });
         }
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use huddle_api::NodeLaunch;
 use huddle_node::TransportConfig;
-use huddle_radio::{Emulator, RadioStatistics};
+use huddle_radio::{CapturedFrame, Emulator, RadioStatistics};
 use huddle_types::Instant;
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -122,7 +122,7 @@ impl Backend for ProcessBackend {
         self.harness.emulator.get_statistics().radio
     }
 
-    fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+    fn capture_frames(&mut self, is_enabled: bool) -> Vec<CapturedFrame> {
         self.harness.emulator.capture_frames(is_enabled)
     }
 

@@ -155,7 +155,7 @@ impl Default for LoadPhase {
 }
 
 /// The `[churn]` section.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Churn {
     /// Joins plus departures per hour, as a fraction of `group.members`.
@@ -168,12 +168,32 @@ pub struct Churn {
     pub sleep_mean_s: f64,
     /// How many members, the founder first, neither sleep nor depart at random, like the staff of a stall.
     pub resident_count: usize,
+    /// Changes of `hourly_ratio`.
+    #[serde(rename = "phase")]
+    pub phases: Vec<ChurnPhase>,
 }
 
 impl Default for Churn {
     fn default() -> Self {
-        Self { hourly_ratio: 0.0, silent_ratio: 0.7, asleep_ratio: 0.0, sleep_mean_s: 120.0, resident_count: 0 }
+        Self {
+            hourly_ratio: 0.0,
+            silent_ratio: 0.7,
+            asleep_ratio: 0.0,
+            sleep_mean_s: 120.0,
+            resident_count: 0,
+            phases: Vec::new(),
+        }
     }
+}
+
+/// A `[[churn.phase]]` section.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChurnPhase {
+    /// When the rate of joins and departures changes.
+    pub at_s: f64,
+    /// The new [`Churn::hourly_ratio`].
+    pub hourly_ratio: f64,
 }
 
 /// The `[scheduler]` section: an adversary that delays frames so that members' votes differ.

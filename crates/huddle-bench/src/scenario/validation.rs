@@ -10,6 +10,7 @@ use super::{Fault, FaultKind, Scenario};
 const SECONDS: RangeInclusive<f64> = 0.0..=1e7;
 const RATIO: RangeInclusive<f64> = 0.0..=1.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e5;
+const HOURLY_RATIO: RangeInclusive<f64> = 0.0..=3600.0;
 const ZIPF_EXPONENT: RangeInclusive<f64> = 0.0..=20.0;
 const MAX_AMOUNT: f64 = 1e15;
 
@@ -37,7 +38,7 @@ impl Scenario {
             ("load.payee_zipf", load.payee_zipf, ZIPF_EXPONENT),
             ("load.amount_min", load.amount_min as f64, 1.0..=MAX_AMOUNT),
             ("load.amount_max", load.amount_max as f64, load.amount_min as f64..=MAX_AMOUNT),
-            ("churn.hourly_ratio", churn.hourly_ratio, 0.0..=3600.0),
+            ("churn.hourly_ratio", churn.hourly_ratio, HOURLY_RATIO),
             ("churn.silent_ratio", churn.silent_ratio, RATIO),
             ("churn.asleep_ratio", churn.asleep_ratio, 0.0..=0.99),
             ("churn.sleep_mean_s", churn.sleep_mean_s, 0.1..=*SECONDS.end()),
@@ -48,6 +49,10 @@ impl Scenario {
         for phase in &load.phases {
             check_range("load.phase.at_s", phase.at_s, SECONDS)?;
             check_range("load.phase.transfers_per_s", phase.transfers_per_s, RATE)?;
+        }
+        for phase in &churn.phases {
+            check_range("churn.phase.at_s", phase.at_s, SECONDS)?;
+            check_range("churn.phase.hourly_ratio", phase.hourly_ratio, HOURLY_RATIO)?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate().with_context(|| format!("invalid fault.{index}"))?;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use huddle_engine::{Engine, Hook};
-use huddle_radio::{Delivery, Radio, RadioStatistics};
+use huddle_radio::{CapturedFrame, Delivery, Radio, RadioStatistics};
 use huddle_store::MemoryDisk;
 use huddle_types::{Instant, PeerId, SecretKey};
 use rayon::prelude::*;
@@ -200,7 +200,7 @@ impl Backend for Simulation {
         self.radio.get_statistics(self.now)
     }
 
-    fn capture_frames(&mut self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+    fn capture_frames(&mut self, is_enabled: bool) -> Vec<CapturedFrame> {
         self.radio.capture_frames(is_enabled)
     }
 

@@ -136,7 +136,7 @@ impl Plan {
     /// Makes the newest member of `group` either depart and be replaced, or sleep. It bears the churn of `weight`
     /// members.
     fn add_churn(&mut self, group: usize, weight: f64, rng: &mut impl Rng) {
-        let (churn, load_s) = (self.scenario.churn, self.groups[group].load_s.clone());
+        let (churn, load_s) = (self.scenario.churn.clone(), self.groups[group].load_s.clone());
         // The end of the load would wake every sleeper of the site at the same instant.
         let last_wake_s = self.groups[group].close_s - self.scenario.drain_s;
         let member = self.groups[group].members.last_mut().expect("the group has a member");

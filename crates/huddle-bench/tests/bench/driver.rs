@@ -201,3 +201,32 @@ fn groups_share_one_channel() {
     assert!(double.findings.transfers.applied > single.findings.transfers.applied * 3 / 2);
     assert!(single.engine.counters["link_drops_wrong_key"] == 0 && double.engine.counters["link_drops_wrong_key"] > 0);
 }
+
+#[test]
+fn churn_follows_its_phases_and_each_interval_has_its_figures() {
+    let churn = "churn={silent_ratio=0,phase=[{at_s=10,hourly_ratio=360},{at_s=30,hourly_ratio=0}]}";
+    let (report, history) = record_history(&["duration_s=40", "load.transfers_per_s=10", churn], 1);
+    let joins = history.iter().filter(|record| matches!(record.content, Content::Join { .. }));
+    let join_times_s = joins.map(|record| record.time_us as f64 / 1e6 - report.formation_ms / 1000.0);
+    let late_times_s = Vec::from_iter(join_times_s.filter(|&time_s| time_s > 0.0));
+    assert!(
+        late_times_s.len() >= 2 && late_times_s.iter().all(|time_s| (10.0..31.0).contains(time_s)),
+        "{late_times_s:?}"
+    );
+
+    let intervals = &report.findings.intervals;
+    assert_eq!(Vec::from_iter(intervals.keys()), ["0", "10", "30"]);
+    assert_eq!((intervals["0"].arrival_ms.count, intervals["10"].arrival_ms), (0, report.findings.arrival_ms));
+    let durations_s = [("0", 10.0), ("10", 20.0), ("30", 10.0)];
+    let submitted: f64 = durations_s.iter().map(|(key, duration_s)| intervals[*key].submitted_per_s * duration_s).sum();
+    assert_eq!(submitted.round() as u64, report.findings.transfers.submitted);
+    assert!((0.8..=1.0).contains(&(intervals["0"].final_per_s / intervals["0"].submitted_per_s)), "{intervals:?}");
+}
+
+#[test]
+fn kinds_of_frame_add_up_to_the_airtime() {
+    let report = simulate_scenario(&["fault=[{kind='join',at_s=3}]"]);
+    assert_eq!(Vec::from_iter(report.frame_kinds.keys()), ["control", "gossip"]);
+    let sum: f64 = report.frame_kinds.values().map(|figures| figures.airtime_ratio).sum();
+    assert!((sum / report.airtime_ratio - 1.0).abs() < 0.02, "sum = {sum}, airtime_ratio = {}", report.airtime_ratio);
+}

@@ -106,7 +106,7 @@ impl Emulator {
     }
 
     /// See [`Radio::capture_frames`].
-    pub fn capture_frames(&self, is_enabled: bool) -> Vec<Arc<[u8]>> {
+    pub fn capture_frames(&self, is_enabled: bool) -> Vec<crate::CapturedFrame> {
         self.shared.update_dispatcher(|dispatcher, _| dispatcher.radio.capture_frames(is_enabled))
     }
 
