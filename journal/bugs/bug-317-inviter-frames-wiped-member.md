@@ -10,9 +10,7 @@ Found by the core tester, a model. The member joined with an invite from a copy 
 
 **Costs and dropped attempts.** The founder can still do this to a member on a new device, because it can sign a chain from genesis alone.
 
-**Still open** on a device that has only the key. `member_on_a_new_device_does_not_vote_under_its_former_id_on_the_branch_of_a_dishonest_inviter` is expected to fail.
-
-**No fix or refusal exists that leaves voter ids and signed headers as they are.** The claim assumes that an honest first join on an empty device gets a vote, that a fork proof is any
+**On a device that has only the key,** no rule helps while the roster alone chooses ids. That assumes that an honest first join on an empty device gets a vote, that a fork proof is any
 two different headers of one key with one id and sequence, and that such a proof expels (P5).
 
 1. Take two executions. In `E1` an honest founder admits a key for the first time, under id `v`. In `E2` that key has already signed `(v, 1)` in the real group, and its device is lost.
@@ -27,22 +25,24 @@ Asking the user does not help. "I have been in this group" is also true in an ho
 
 The attack needs a dishonest quorum of one epoch, so it is outside the promises' bound. It does not work on a device that has its counter, or a backup with a ledger.
 
-**A fix exists in another format,** and is not built: the id or the signed header must hold a random value that the signing store drew, and the roster must hold it too, or a cheat could
-fork under two values. That changes rosters, certificates, every event's digest, fork proofs, debit evidence and the compact wire form. The member's checkpoint signatures on the false
-branch would need the same treatment. These options were worked through:
+## Tags
 
-| Option | Finding |
+From version 5 on, each store draws a 12-bit tag, again after each rollback, and puts it into the salt of each `Resume`. The ledger assigns the next id with those low bits, and the store signs under no other.
+A renewal keeps an intact voter's tag. The founder's first store has tag 0.
+
+The attack then works only if two stores of the key drew the same tag, with odds of 1 in 4,096 per former store. The attacker cannot try again, because the tag is fixed until the member replaces or restores the store.
+The member can still sign a checkpoint of the false branch, so a proof of conflicting certificates can name its key. That expels nobody.
+
+**Tests.** `member_on_a_new_device_does_not_vote_under_its_former_id_on_the_branch_of_a_dishonest_inviter` and `verified_store_owns_only_ids_with_its_tag`.
+
+**Cost.** An id takes 2 or 3 bytes in place of 1. Events and repair name voters by roster index, so they are unchanged. A group has at least a million ids: a third of 80 voters at the limit for `Resume` need over four days to use them up.
+
+| Rejected option | Finding |
 | --- | --- |
 | Trust only an id that other voters than the founder have certified | The first joiner could never vote, and the founder can invite keys of its own. |
-| Skip a random number of ids | The founder assigns them, so this lowers only the odds, and delays every join. |
+| Skip a random number of ids | The founder assigns them, and it delays every join. |
 | Ask a user whose key is older than the device | A returning member's true answer is the same in a real recovery, and the branch can replay its first `Join`. |
-| Accept only ids that equal the store's random value modulo `2^k` | Works with odds of `2^-k`. With 32-bit ids, `k = 16` leaves about 130,000 admissions, which a third of 80 voters use up in 14 hours. Ids grow from 1 byte to 3 to 5. |
-| Sign each event together with the entry that admitted its voter id | The two events would no longer conflict. It changes what events and fork proofs sign, which needs a new format version. |
-
-## Verdict
-
-**The argument holds for the present format only,** according to the design referee, a model. The bug is open for the cost of a format change, and is not impossible to fix.
-
-- Step 2 omits that a device knows whether it generated its key, so it could refuse only with an imported one. That is no fix either: as in [bug 271](bug-271-deleted-id-executes-after-a-move.md), a copy of the key can vote
-  first, and the generating device is then the one that is framed.
-- A counter protects only the ids up to its own device's last one. If the key has voted on another device since, the founder's branch can assign that later id to the old device after a wipe.
+| Tags of 16 bits | Cheats could use up the ids in 7 hours. |
+| Ids of 64 bits with longer tags | A reference to an event grows from 40 to 48 bytes, and an event holds up to 128. |
+| A random value in each signed header, and in the roster | Negligible odds, but it changes rosters, fork proofs, debit evidence and three encodings of events. |
+| Sign each event together with the entry that admitted its voter id | The branch can replay that entry. |

@@ -211,6 +211,7 @@ impl Ledger {
         for voter in &change.added {
             self.state.planner.cancel_addition(voter.account);
         }
+        self.state.v5_extension.voter_tags.retain(|account, _| self.state.planner.waiting.contains(account));
         // No snapshot holds these, so this ledger must continue without them, like one that is restored from it.
         (self.schedule, self.block_times, self.silence_reports, self.elapsed_s) = Default::default();
         self.revival_parts.clear();

@@ -232,7 +232,7 @@ impl Ledger {
             Operation::Split(split) => self.state.requests.insert(self.state.log.length() - 1, sender, &split.request),
             Operation::Join(join) => self.reopen_account(sender, join),
             Operation::Deposit(deposit) => self.apply_deposit(deposit),
-            Operation::Resume { .. } => self.resume_account(sender),
+            Operation::Resume { salt, .. } => self.resume_account(sender, *salt),
             Operation::Suspend => self.suspend_account(sender),
             Operation::Leave => self.close_account(sender),
             Operation::AppointHost(host) => self.appoint_host(*host),

@@ -376,7 +376,12 @@ impl Ledger {
 
     fn replace_voter_ids(&mut self, cut: &Cut) -> RosterChange {
         let mut change = RosterChange::default();
+        let mut next_id = self.next_voter_id();
         for voter in self.roster.voters.clone() {
+            let tag = match cut.resumes.get(&voter.key) {
+                Some(Operation::Resume { salt, .. }) => VoterId::read_tag(*salt),
+                _ => voter.id.get_tag(),
+            };
             let status = self.get_account(voter.account).map(|account| &account.status);
             // A closed account logs no `Resume`, so its store could not use a new id either.
             let reason = match (cut.resumes.get(&voter.key), status) {
@@ -389,8 +394,11 @@ impl Ledger {
                 _ => RemovalReason::Replaced,
             };
             change.removed.insert(voter.id, reason);
-            if reason == RemovalReason::Replaced {
-                change.added.push(Voter { id: VoterId(self.next_voter_id().0 + change.added.len() as u32), ..voter });
+            if reason == RemovalReason::Replaced
+                && let Some(id) = next_id.find_next(self.genesis.is_v5().then_some(tag))
+            {
+                next_id = VoterId(id.0 + 1);
+                change.added.push(Voter { id, ..voter });
             }
         }
         change

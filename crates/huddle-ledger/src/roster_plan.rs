@@ -128,7 +128,10 @@ impl Ledger {
     }
 
     /// Queues `account` for a new voter id.
-    pub(crate) fn resume_account(&mut self, account: AccountId) {
+    pub(crate) fn resume_account(&mut self, account: AccountId, salt: [u8; 8]) {
+        if self.genesis.is_v5() {
+            self.state.v5_extension.voter_tags.insert(account, VoterId::read_tag(salt));
+        }
         if self.is_founding() && !self.is_voter(account) && !self.state.planner.waiting.contains(&account) {
             self.state.extension.arrival_silence = Some(Silence::default());
         }
@@ -357,9 +360,13 @@ impl Ledger {
     }
 
     fn assign_voter_ids(&self, accounts: impl Iterator<Item = AccountId>) -> Vec<Voter> {
+        let mut next_id = self.state.planner.next_voter_id;
         (accounts.filter_map(|id| self.get_account(id)))
-            .zip(self.state.planner.next_voter_id.0..u32::MAX)
-            .map(|(account, id)| Voter { id: VoterId(id), account: account.id, key: account.key })
+            .map_while(|account| {
+                let id = next_id.find_next(self.state.v5_extension.voter_tags.get(&account.id).copied())?;
+                next_id = VoterId(id.0 + 1);
+                Some(Voter { id, account: account.id, key: account.key })
+            })
             .collect()
     }
 }

@@ -89,6 +89,8 @@ pub(crate) struct StateExtensionV5 {
     pub takings_ticket_value: Amount,
     /// The other stalls of the vendor that an [`huddle_types::Item::ListStall`] has named.
     pub listed_stalls: BTreeSet<huddle_types::GroupId>,
+    /// The tag of the voter id that each waiting account asked for last.
+    pub voter_tags: BTreeMap<AccountId, u16>,
 }
 
 impl State {

@@ -7,7 +7,7 @@ use huddle_types::{
     Account, AccountId, Admission, Amount, ArchivedAccount, BearerTicket, Certificate, Currency, DirectVerifier,
     Entries, Event, EventBody, EventId, EventRef, Frontier, Genesis, Hash, InclusionProof, InviteSecret, Item, Join,
     KeySeed, LogRecord, Operation, OrderingState, Payload, RecordBody, Rejection, Roster, SecretKey, SignedEntries,
-    TimestampMs, Transfer, TransferDetails, Verifier, Voter,
+    TimestampMs, Transfer, TransferDetails, Verifier, Voter, VoterId,
 };
 
 use crate::{BlockOutcome, Ledger, Receipt, Snapshot, Statement, merkle, select_chain};
@@ -188,7 +188,12 @@ impl TestGroup {
 
     /// Executes a `Resume` of `account`.
     pub fn resume_account(&mut self, account: AccountId) {
-        self.submit_operation(account, self.ledger.prepare_resume([0; 8])).unwrap();
+        // Consecutive tags give consecutive voter ids.
+        let pending_count = self.ledger.get_pending_checkpoint().map_or(0, |pending| pending.change.added.len());
+        let offset = (pending_count + self.ledger.state.planner.waiting.len()) as u32;
+        let tag = VoterId(self.ledger.next_voter_id().0 + offset).get_tag();
+        let salt = VoterId::write_tag([0; 8], if self.ledger.genesis().is_v5() { tag } else { 0 });
+        self.submit_operation(account, self.ledger.prepare_resume(salt)).unwrap();
     }
 
     /// Has the founder, as the issuer, deposit `amount` to `payee`.

@@ -19,8 +19,38 @@ pub type Epoch = u32;
 pub type Frontier = BTreeMap<VoterId, Sequence>;
 
 /// Identifies one term of an account in the roster. Ids increase and are never reused.
+///
+/// From version 5 on, the low bits of an id are a random *tag* of the store that asked for it. So a dishonest roster cannot
+/// give a new store the id under which another store of its key has signed, unless both drew the same tag.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VoterId(pub u32);
+
+impl VoterId {
+    /// The number of tags. It leaves a million ids per group, and a thousand of them take at most three bytes each.
+    const TAG_COUNT: u32 = 1 << 12;
+
+    /// Returns the id's tag.
+    pub fn get_tag(self) -> u16 {
+        (self.0 % Self::TAG_COUNT) as u16
+    }
+
+    /// Returns the tag that a `Resume` with this `salt` asks for.
+    pub fn read_tag(salt: [u8; 8]) -> u16 {
+        Self(u16::from_le_bytes([salt[0], salt[1]]).into()).get_tag()
+    }
+
+    /// Returns the `salt` of a `Resume`, changed so that it asks for `tag`.
+    pub fn write_tag(mut salt: [u8; 8], tag: u16) -> [u8; 8] {
+        salt[..2].copy_from_slice(&tag.to_le_bytes());
+        salt
+    }
+
+    /// Returns the lowest id from this one on that has `tag`, if one is given. Returns `None` if no id is left.
+    pub fn find_next(self, tag: Option<u16>) -> Option<Self> {
+        let distance = tag.map_or(0, |tag| u32::from(tag).wrapping_sub(self.0) % Self::TAG_COUNT);
+        self.0.checked_add(distance).filter(|&id| id < u32::MAX).map(Self)
+    }
+}
 
 /// Identifies an account within its group, in the order of joining.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

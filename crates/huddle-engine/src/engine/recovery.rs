@@ -1,7 +1,6 @@
 //! Decides when a node that restarted, woke or was paused may submit entries, and when it is current again.
 
 use huddle_types::{EventId, Operation, VoterId};
-use rand::RngExt;
 
 use super::Engine;
 use super::attestation::Attestation;
@@ -163,7 +162,7 @@ impl Engine {
 
     /// Builds a `Resume` with a random salt.
     pub(super) fn create_resume(&mut self) -> Operation {
-        let resume = self.ledger.prepare_resume(self.rng.random());
+        let resume = self.prepare_resume();
         self.register_salted_entry(&resume);
         resume
     }

@@ -12,7 +12,6 @@ use huddle_ledger::{Cut, Ledger, Renewal, RenewalError, get_max_lost_count};
 use huddle_link::{Recipient, Sender, TrafficClass};
 use huddle_store::Result as StoreResult;
 use huddle_types::{EventRef, GroupId, Hash, Height, Instant, LogRecord, Operation, PublicKey, Signature, Voter};
-use rand::RngExt;
 
 use self::announcer::{Announcer, Peers};
 use self::loss_report::{LossReports, find_sole_voter};
@@ -324,7 +323,7 @@ impl Engine {
         let signed = self.signer.get_pledge().and_then(|pledge| pledge.get_cut().resumes.get(&self.key));
         let mut candidates = signed.into_iter().chain(&self.renewal.resume);
         let unordered = candidates.find(|resume| self.signer.has_salted_entry(&hash_entry(resume))).cloned();
-        let resume = unordered.unwrap_or_else(|| self.ledger.prepare_resume(self.rng.random()));
+        let resume = unordered.unwrap_or_else(|| self.prepare_resume());
         self.register_salted_entry(&resume);
         self.renewal.resume.insert(resume).clone()
     }

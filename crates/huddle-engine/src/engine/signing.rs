@@ -84,6 +84,9 @@ impl Engine {
             // A store whose first start did not finish may have been copied since.
             let first_voter = self.local.min_voter_id.filter(|_| is_new);
             self.signer = Signer::new(Generation::from_le_bytes(generation), first_voter);
+            if let Some(founder) = first_voter {
+                self.signer.select_voter_tag(founder.get_tag());
+            }
             mark = mark.or_else(|| Some(self.signer.create_counter()));
         }
         let (unverified, watermark) =
@@ -182,9 +185,20 @@ impl Engine {
         self.store.set_counter(codec::encode(&value), order);
     }
 
+    fn select_voter_tag(&mut self) -> u16 {
+        self.signer.select_voter_tag(VoterId::read_tag(self.rng.random()))
+    }
+
+    /// Builds a `Resume` with a random salt, which asks for an id with this store's tag.
+    pub(super) fn prepare_resume(&mut self) -> Operation {
+        let tag = self.select_voter_tag();
+        self.ledger.prepare_resume(VoterId::write_tag(self.rng.random(), tag))
+    }
+
     /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
     /// moment, and than any other run of this key.
     pub(super) fn register_salted_entry(&mut self, operation: &Operation) {
+        self.select_voter_tag();
         self.signer.record_salted_entry(hash_entry(operation));
         self.recovery.salted_entry = Some(operation.clone());
     }

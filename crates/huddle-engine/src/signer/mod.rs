@@ -115,6 +115,8 @@ pub(crate) struct Signer {
     first_voter: VoterId,
     /// Ids from this one on may be in use by another run, until a salted entry of this store is ordered.
     end_voter: Option<VoterId>,
+    /// The tag of every id that this store asks for. It is selected before the store can own an id.
+    voter_tag: Option<u16>,
     /// The hashes of this store's salted entries that are not ordered yet. A forgotten one would count as another store's.
     salted_entries: Vec<Hash>,
     pledge: Option<Pledge>,
@@ -143,6 +145,7 @@ impl Signer {
             previous_generation: generation,
             first_voter: first_voter.unwrap_or_default(),
             end_voter: first_voter.is_none().then(VoterId::default),
+            voter_tag: None,
             salted_entries: Vec::new(),
             pledge: None,
             ballot: 0,
@@ -240,7 +243,14 @@ impl Signer {
 
     /// Returns whether events under `voter` can come from this store alone.
     pub fn owns_voter_id(&self, voter: VoterId) -> bool {
-        voter >= self.first_voter && self.is_verified_from(voter)
+        voter >= self.first_voter
+            && self.is_verified_from(voter)
+            && self.voter_tag.is_none_or(|tag| voter.get_tag() == tag)
+    }
+
+    /// Returns this store's tag, which is `candidate` if it has none yet. The commit of a salted entry makes it durable.
+    pub fn select_voter_tag(&mut self, candidate: u16) -> u16 {
+        *self.voter_tag.get_or_insert(candidate)
     }
 
     /// Returns whether this store owns the ids that the group will assign to its account.
@@ -449,5 +459,23 @@ impl Signer {
             redo_from: (change == Change::Event).then_some(self.previous_generation),
             ..self.get_mark()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 317: a dishonest roster assigns an id whatever the `Resume` asked for.
+    #[test]
+    fn verified_store_owns_only_ids_with_its_tag() {
+        let mut signer = Signer::new(0, None);
+        assert_eq!([7, 8].map(|candidate| signer.select_voter_tag(candidate)), [7, 7]);
+        signer.record_salted_entry(Hash::ZERO);
+        signer.record_ordered_entry(&Hash::ZERO, VoterId(1));
+        let later_id = VoterId(8).find_next(Some(7)).unwrap();
+        assert_eq!([VoterId(7), VoterId(8), later_id].map(|id| signer.owns_voter_id(id)), [true, false, true]);
+        signer.abandon_counter();
+        assert_eq!(signer.select_voter_tag(8), 8);
     }
 }

@@ -768,20 +768,23 @@ fn lost_store_recovers_with_an_invite_whose_roster_has_signed_no_checkpoint() {
     }
 }
 
+/// Returns the voter id of the second of two voters.
+fn get_member_voter_id(network: &Network) -> u32 {
+    network.devices[1].engine.list_recent_events(100).iter().map(|event| event.voter).max().unwrap()
+}
+
+/// Bug 317.
 #[test]
-#[should_panic(expected = "bug 317")]
 fn member_on_a_new_device_does_not_vote_under_its_former_id_on_the_branch_of_a_dishonest_inviter() {
     let mut network = Network::form_group(1);
     let clone = network.devices[0].disk.create_copy();
     network.add_member();
     network.complete_transfer(1, "first", 0, 1);
-    let former_epoch = network.devices[1].engine.get_status(network.now).epoch;
+    let former_id = get_member_voter_id(&network);
     network.replace_device(0, clone);
     let invite = network.devices[0].engine.create_invite(network.now).unwrap();
-    let is_voting = network.join_after_store_loss(&invite, false);
-    // Each epoch of either branch adds one voter id, so equal epochs mean equal ids.
-    let epoch = network.devices[1].engine.get_status(network.now).epoch;
-    assert!(!is_voting || epoch > former_epoch, "bug 317: the member votes under its former id");
+    assert!(network.join_after_store_loss(&invite, false));
+    assert_ne!(get_member_voter_id(&network), former_id);
 }
 
 #[test]

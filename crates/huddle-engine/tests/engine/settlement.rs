@@ -187,8 +187,9 @@ fn forge_rounds(
 ) -> Vec<Arc<Event>> {
     let mut events = events.to_vec();
     let mut items = vec![Item::Own(Entries::new(next_nonce, 0, vec![Operation::new_transfer(AccountId(0), 900)]))];
+    let ids = Vec::from_iter(std::collections::BTreeSet::from_iter(events.iter().map(|event| event.id().voter)));
     for &voter in voters.iter().cycle().take(20 * voters.len()) {
-        let find_tip = |voter| events.iter().rfind(|event| event.id().voter.0 == voter).unwrap();
+        let find_tip = |index: u32| events.iter().rfind(|event| event.id().voter == ids[index as usize]).unwrap();
         let (tip, parents) = (find_tip(voter).body(), (0..4).map(|voter| find_tip(voter).to_ref()).collect());
         let id = EventId { sequence: tip.id.sequence + 1, ..tip.id };
         let payload = Payload { items: if voter == 3 { std::mem::take(&mut items) } else { Vec::new() } };
