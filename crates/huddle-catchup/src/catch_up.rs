@@ -12,7 +12,7 @@ use huddle_types::{
 };
 use rand::SeedableRng;
 
-use crate::client::{ProofSubject, RecordClient, SyncClient};
+use crate::client::{ProofSubject, RecordClient, SalesClient, SyncClient};
 use crate::context::Shared;
 use crate::journal::JournalIndex;
 use crate::server::Server;
@@ -48,6 +48,7 @@ pub struct CatchUpConfig {
 pub struct CatchUp {
     shared: Shared,
     sync_client: SyncClient,
+    sales_client: SalesClient,
     record_client: RecordClient,
     server: Server,
     /// Set by the calls that change the state but do not act on it.
@@ -76,6 +77,7 @@ impl CatchUp {
         Self {
             shared,
             sync_client: SyncClient::new(config.pin),
+            sales_client: SalesClient::new(),
             record_client: RecordClient::new(now),
             server: Server::default(),
             update_time: Some(now),
@@ -111,6 +113,7 @@ impl CatchUp {
     /// Stops syncing.
     pub fn stop(&mut self) {
         self.sync_client.stop(&mut self.shared);
+        self.sales_client.stop(&mut self.shared);
     }
 
     /// Returns the measured time from a request to its offer. [`Context::round_trip`] must be at least this.
@@ -220,6 +223,7 @@ impl CatchUp {
                 self.shared.record_neighbor(context.now, sender.member, false);
                 self.server.handle_overheard_offer(context, &self.shared, &offer);
                 self.sync_client.handle_offer(context, &mut self.shared, sender, &offer);
+                self.sales_client.handle_offer(context, &mut self.shared, sender, &offer);
                 self.record_client.handle_offer(context, &mut self.shared, sender, &offer);
             }
         }
@@ -235,16 +239,27 @@ impl CatchUp {
     /// Processes the fields of a [`huddle_link::LinkEvent::Symbol`].
     pub fn handle_symbol(&mut self, context: &mut Context, peer: PeerId, symbol: &Symbol) -> Result<()> {
         self.server.handle_overheard_symbol(context.now, symbol);
-        if let Some((ledger, certified, chain)) =
-            self.sync_client.handle_symbol(context, &mut self.shared, peer, symbol)?
-        {
-            self.record_client.handle_restore(context, &self.shared, &ledger);
-            self.shared.outputs.push_back(Output::Restored(Box::new(ledger), Box::new(certified), chain));
+        let was_fetching = self.sales_client.is_fetching();
+        let restored = self.sync_client.handle_symbol(context, &mut self.shared, peer, symbol)?;
+        if self.sales_client.handle_symbol(context, &mut self.shared, peer, symbol) || restored.is_some() {
+            restored.into_iter().for_each(|restored| self.sales_client.set_checkpoint(restored));
+            self.advance_sales_client(context, was_fetching);
         }
         if self.record_client.handle_symbol(context, &mut self.shared, peer, symbol) || self.is_catching_up() {
             self.update_time = Some(context.now);
         }
         Ok(())
+    }
+
+    /// Outputs the fetched checkpoint if it has its sales index. The sync pauses while it lacks that.
+    fn advance_sales_client(&mut self, context: &mut Context, was_fetching: bool) {
+        if let Some((ledger, certified, chain)) = self.sales_client.advance(context, &mut self.shared) {
+            self.record_client.handle_restore(context, &self.shared, &ledger);
+            self.shared.outputs.push_back(Output::Restored(Box::new(ledger), Box::new(certified), chain));
+        }
+        if was_fetching && !self.sales_client.is_fetching() {
+            self.sync_client.resume(context, &self.shared);
+        }
     }
 
     /// Returns the next verified event that a neighbor sent, and that neighbor if it is a voter and signed for it.
@@ -257,7 +272,16 @@ impl CatchUp {
     pub fn handle_timeout(&mut self, context: &mut Context) -> Result<()> {
         self.update_time = None;
         self.server.handle_timeout(context, &mut self.shared)?;
-        self.sync_client.advance(context, &mut self.shared);
+        if self.sales_client.is_fetching() {
+            // The caller installs a checkpoint before anything else runs.
+            self.advance_sales_client(context, true);
+            if !self.sales_client.is_fetching() {
+                self.update_time = Some(context.now);
+                return Ok(());
+            }
+        } else {
+            self.sync_client.advance(context, &mut self.shared);
+        }
         self.record_client.advance(context, &mut self.shared)
     }
 
@@ -268,7 +292,9 @@ impl CatchUp {
 
     /// Returns when to call [`Self::handle_timeout`]. There is no timer while nothing is missing or being served.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let timeouts = [self.sync_client.poll_timeout(), self.record_client.poll_timeout()];
+        let is_fetching = self.sales_client.is_fetching();
+        let sync_timeout = if is_fetching { self.sales_client.poll_timeout() } else { self.sync_client.poll_timeout() };
+        let timeouts = [sync_timeout, self.record_client.poll_timeout()];
         timeouts.into_iter().chain([self.update_time, self.server.poll_timeout()]).flatten().min()
     }
 

@@ -7,8 +7,8 @@ use huddle_link::blob::{Blob, BlobTag, Topic};
 use huddle_link::{MemberId, Priority};
 use huddle_store::{EpochRun, HistoryPage, LogPageQuery, LogSlice, SliceQuery};
 use huddle_types::{
-    AccountId, ArchivedAccount, Certificate, Epoch, Fingerprint, GroupId, Hash, Height, Position, PublicKey,
-    RecordBody, Roster, RosterChange, Signature, TimestampMs, codec,
+    AccountId, ArchivedAccount, Certificate, Epoch, Fingerprint, GroupId, Hash, Height, IndexEntry, IndexHead,
+    Position, PublicKey, RecordBody, Roster, RosterChange, Signature, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ const MAX_URGENT_EPOCH: Epoch = 6;
 pub(crate) const MAX_URGENT_BLOCK_COUNT: usize = 8;
 /// A server ignores the elements of a query's list beyond this count.
 pub(crate) const MAX_QUERY_LENGTH: usize = 32;
+/// The most entries of a sales index in one answer, which then takes about 25 kB.
+pub(crate) const MAX_SALES_PAGE_LENGTH: u32 = 512;
 /// A member this many blocks below another is not behind it.
 pub(crate) const HEIGHT_TOLERANCE: Height = 2;
 /// The limit on the pieces of one blob.
@@ -44,7 +46,7 @@ impl Message {
         is_broadcast
             && match request.slot {
                 Slot::Sync => request.responders.count == 0 || request.responders.server.is_some(),
-                Slot::History | Slot::Proof | Slot::Restore => true,
+                Slot::History | Slot::Proof | Slot::Restore | Slot::Sales => true,
                 Slot::Backfill | Slot::Tickets => false,
             }
     }
@@ -80,6 +82,8 @@ pub enum Slot {
     Tickets,
     /// Like [`Self::Backfill`] at [`Priority::Urgent`], for a member that cannot finish catching up without the answer.
     Restore,
+    /// The sales index of a fetched checkpoint.
+    Sales,
 }
 
 impl Slot {
@@ -285,6 +289,8 @@ pub enum Query {
     TicketBlocks(Vec<Fingerprint>),
     /// The present states of these archived accounts.
     ArchivedAccounts(Vec<AccountId>),
+    /// The entries of the sales index with these indices.
+    Sales(Range<u32>),
 }
 
 /// The answer to the [`Query`] of the same name.
@@ -308,4 +314,6 @@ pub enum Answer {
     TicketBlocks(Vec<RecordBody>),
     /// Those that the server holds, each with its proof.
     ArchivedAccounts(Vec<ArchivedAccount>),
+    /// The head of the index before the entries, and the entries.
+    Sales(IndexHead, Vec<IndexEntry>),
 }

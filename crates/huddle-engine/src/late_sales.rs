@@ -132,8 +132,11 @@ impl LateSales {
 
     /// Notes the purchases in the unordered `event` whose deadline is `min_deadline_s` or later.
     pub fn handle_event(&mut self, event: &Event, min_deadline_s: i64) {
-        let deadlines =
-            event.body().payload.items.iter().flat_map(Item::list_purchases).map(|(_, deadline_s)| deadline_s);
+        let list_deadlines = |item: &Item| match item {
+            Item::Sale(request) => vec![request.terms.deadline_s],
+            item => item.list_purchases().into_iter().map(|(_, deadline_s)| deadline_s).collect(),
+        };
+        let deadlines = event.body().payload.items.iter().flat_map(list_deadlines);
         self.awaited_deadlines.extend(deadlines.filter(|&deadline_s| i64::from(deadline_s) >= min_deadline_s));
         while self.awaited_deadlines.len() > MAX_AWAITED_COUNT {
             self.awaited_deadlines.pop_first();
@@ -149,11 +152,13 @@ impl LateSales {
         was_current: bool,
     ) -> StoreResult<()> {
         let is_sale = store.get_identity().is_some_and(|(genesis, _)| record.is_sale(genesis));
-        let Some(Operation::Purchase(purchase)) = record.as_entry().filter(|_| is_sale).map(|entry| &entry.operation)
-        else {
-            return Ok(());
+        let (memo, deadline_s) = match (record.as_entry().map(|entry| &entry.operation), record.as_sale_record()) {
+            (Some(Operation::Purchase(purchase)), _) if is_sale => {
+                (purchase.transfer.get_memo(), purchase.terms.deadline_s)
+            }
+            (_, Some(sale)) if is_sale => (sale.request.terms.memo.as_str(), sale.request.terms.deadline_s),
+            _ => return Ok(()),
         };
-        let (memo, deadline_s) = (purchase.transfer.get_memo(), purchase.terms.deadline_s);
         let own_price = Price::is_reference(memo).then(|| store.get_row(&OWN_PRICE_REFERENCES, &memo.to_owned()));
         let is_own_price = own_price.transpose()?.map(|row| row.is_some());
         if is_own_price == Some(true) || self.awaited_deadlines.contains(&deadline_s) {

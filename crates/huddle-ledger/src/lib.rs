@@ -31,6 +31,8 @@ mod refund;
 mod renewal;
 mod requests;
 mod roster_plan;
+#[cfg(feature = "testing")]
+pub mod sale_testing;
 mod sales;
 mod sales_index;
 mod snapshot;

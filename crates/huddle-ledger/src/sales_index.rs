@@ -90,6 +90,11 @@ impl SalesIndex {
         self.compute_head_at(head.length) == Some(*head)
     }
 
+    /// Returns the index of the first `length` entries. Unless that is all of them, it takes time linear in `length`.
+    pub fn to_prefix(&self, length: u32) -> Self {
+        if length >= self.head.length { self.clone() } else { self.iter_entries(0..length).cloned().collect() }
+    }
+
     /// Iterates over the entries whose indices are in `range`.
     pub fn iter_entries(&self, range: Range<u32>) -> impl Iterator<Item = &IndexEntry> {
         (range.start..range.end.min(self.head.length)).map(|index| &self.entries[index as usize])

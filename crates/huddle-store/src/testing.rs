@@ -32,7 +32,8 @@ impl Replica {
     pub fn open(group: &TestGroup, account: AccountId, mut store: Store) -> Self {
         let genesis = group.ledger.genesis().clone();
         if let Some(certified) = store.get_certified_state() {
-            let ledger = restore_ledger(&genesis, certified);
+            let mut ledger = restore_ledger(&genesis, certified);
+            ledger.attach_sales_index(store.get_certified_sales().clone()).unwrap();
             return Self { next_input: find_input_index(group, &ledger), ledger, store };
         }
         store.initialize(genesis.clone(), derive_key(account).get_public_key());
@@ -62,7 +63,12 @@ impl Replica {
 
     /// Skips ahead to `certified`, which is a checkpoint of `group`.
     pub fn install_checkpoint(&mut self, group: &TestGroup, certified: &CertifiedState) {
-        self.ledger = restore_ledger(group.ledger.genesis(), certified);
+        self.install_ledger(group, restore_ledger(group.ledger.genesis(), certified), certified);
+    }
+
+    /// Like [`Self::install_checkpoint`], with the `ledger` of `certified`.
+    pub fn install_ledger(&mut self, group: &TestGroup, ledger: Ledger, certified: &CertifiedState) {
+        self.ledger = ledger;
         self.next_input = find_input_index(group, &self.ledger);
         self.store.install_checkpoint(&self.ledger, certified).unwrap();
     }

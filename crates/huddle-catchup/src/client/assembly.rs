@@ -252,11 +252,7 @@ fn restore_ledger(context: &Context, shared: &mut Shared, certified: &CertifiedS
         shared.outputs.push_back(Output::Conflict(Box::new(CertificateConflict { group: shared.group, certificates })));
         return None;
     }
-    // A closed group no longer gossips, so only this checkpoint may hold the closing signatures.
-    if context
-        .ledger
-        .is_some_and(|ledger| ledger.is_closed() || ledger.height() >= checkpoint.height && !checkpoint.is_closing)
-    {
+    if !is_above_ledger(context, checkpoint) {
         return None;
     }
     let ledger =
@@ -265,4 +261,12 @@ fn restore_ledger(context: &Context, shared: &mut Shared, certified: &CertifiedS
             .ok()?;
     shared.statistics.restored_count += 1;
     Some(ledger)
+}
+
+/// Returns whether installing `checkpoint` would advance the own ledger.
+pub(super) fn is_above_ledger(context: &Context, checkpoint: &Checkpoint) -> bool {
+    // A closed group no longer gossips, so only its closing checkpoint may hold the closing signatures.
+    context
+        .ledger
+        .is_none_or(|ledger| !ledger.is_closed() && (ledger.height() < checkpoint.height || checkpoint.is_closing))
 }

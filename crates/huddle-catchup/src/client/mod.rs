@@ -7,6 +7,7 @@ mod history;
 mod proofs;
 mod query;
 mod records;
+mod sales;
 mod sync;
 mod tickets;
 
@@ -14,4 +15,5 @@ pub(crate) use self::assembly::{is_endorsed, is_endorsed_for_voter};
 pub(crate) use self::exchange::RESPONDER_GROWTH;
 pub(crate) use self::proofs::ProofSubject;
 pub(crate) use self::records::RecordClient;
+pub(crate) use self::sales::SalesClient;
 pub(crate) use self::sync::SyncClient;

@@ -39,6 +39,11 @@ impl QueryClient {
         }
     }
 
+    /// Withdraws the query, if there is one.
+    pub fn clear_query(&mut self, shared: &mut Shared) {
+        self.set_query(Instant::default(), shared, None);
+    }
+
     /// Returns whether `symbol` completes an answer.
     pub fn handle_symbol(&mut self, context: &Context, shared: &mut Shared, peer: PeerId, symbol: &Symbol) -> bool {
         if let Some((_, piece, source)) = self.exchange.handle_symbol(context, shared, peer, symbol).pop() {

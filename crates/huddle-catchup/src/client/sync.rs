@@ -104,6 +104,12 @@ impl SyncClient {
         (self.unverified, self.hashes, self.frame_senders, self.is_far_behind) = Default::default();
     }
 
+    /// Continues after a time without calls of [`Self::advance`], which does not count toward the attempt's timeout.
+    pub fn resume(&mut self, context: &Context, shared: &Shared) {
+        self.restored_at = context.now;
+        self.exchange.record_progress(context, shared);
+    }
+
     pub fn is_active(&self) -> bool {
         self.exchange.is_active()
     }

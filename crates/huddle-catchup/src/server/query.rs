@@ -6,7 +6,7 @@ use huddle_ledger::Ledger;
 use huddle_store::{EpochRun, Result, Store};
 use huddle_types::{Epoch, codec};
 
-use crate::wire::{Answer, MAX_QUERY_LENGTH, Query};
+use crate::wire::{Answer, MAX_QUERY_LENGTH, MAX_SALES_PAGE_LENGTH, Query};
 
 /// A list of certificates or runs ends with the element that takes it past this size.
 pub(super) const PAGE_BYTES: usize = 32 * 1024;
@@ -30,6 +30,12 @@ pub(super) fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Res
                 ids.iter().take(MAX_QUERY_LENGTH).filter_map(|&id| store.find_revival_proof(ledger, id).transpose());
             let accounts = held.collect::<Result<Vec<_>>>()?;
             Ok((!accounts.is_empty()).then_some(Answer::ArchivedAccounts(accounts)))
+        }
+        Query::Sales(range) => {
+            let sales = ledger.sales();
+            let is_held = range.len() <= MAX_SALES_PAGE_LENGTH as usize && range.end <= sales.head().length;
+            let previous = sales.compute_head_at(range.start).filter(|_| is_held);
+            Ok(previous.map(|head| Answer::Sales(head, sales.iter_entries(range.clone()).cloned().collect())))
         }
         Query::EpochRuns(epochs) => read_epoch_runs(store, epochs.clone()),
         Query::RosterChanges(epochs) if epochs.len() >= EpochRun::MAX_LENGTH => Ok(None),

@@ -3,3 +3,4 @@
 mod dishonest;
 mod honest;
 mod network;
+mod sales;

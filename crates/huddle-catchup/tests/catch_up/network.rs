@@ -162,11 +162,11 @@ impl Node {
                 }
                 Output::CheckpointNeeded if is_stalled => {}
                 Output::CheckpointNeeded => drop(group.carry_item(Item::RequestCheckpoint)),
-                Output::Restored(_, ref certified, _) => {
+                Output::Restored(ref ledger, ref certified, _) => {
                     let checkpoint = &certified.certificate.checkpoint;
                     let is_authentic = group.snapshots.iter().any(|snapshot| snapshot.checkpoint == *checkpoint);
                     assert!(is_authentic, "a forged checkpoint was restored");
-                    self.replica.install_checkpoint(group, certified);
+                    self.replica.install_ledger(group, (**ledger).clone(), certified);
                     self.catch_up.reset_journal(now, &self.replica.ledger);
                     (self.has_ledger, self.is_following) = (true, self.follows_after_restore);
                     self.results.push(output);

@@ -8,8 +8,8 @@ use huddle_catchup::CatchUp;
 use huddle_consensus::{Insertion, Output};
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Checkpoint, Event, EventId, EventRef, Instant, Item, LogRecord, Operation, OrderingState, Roster,
-    Sequence, VoterId,
+    AccountId, Checkpoint, Event, EventId, EventRef, Instant, Item, LogRecord, Operation, OrderingState, RecordBody,
+    Roster, Sequence, VoterId,
 };
 
 use super::Engine;
@@ -46,9 +46,10 @@ fn needs_block_end(event: &Event, records: &[LogRecord]) -> bool {
             operation,
             Join(_) | Resume { .. } | Suspend | Leave | AppointHost(_) | Dissolve | VoteToDissolve | Barrier { .. }
         )
-    }) || event.body().payload.items.iter().any(|item| {
-        matches!(item, CheckpointSignature { .. } | RequestCheckpoint | Expel(_) | ReportSilence(_) | YieldVote)
-    })
+    }) || records.last().is_some_and(|record| record.body == RecordBody::Dissolved)
+        || event.body().payload.items.iter().any(|item| {
+            matches!(item, CheckpointSignature { .. } | RequestCheckpoint | Expel(_) | ReportSilence(_) | YieldVote)
+        })
 }
 
 impl Engine {

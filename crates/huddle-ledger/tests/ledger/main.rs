@@ -17,6 +17,7 @@ mod renewal;
 mod requests;
 mod roles;
 mod roster_changes;
+mod sales;
 mod stalls;
 mod support;
 mod ticket_restriction;
