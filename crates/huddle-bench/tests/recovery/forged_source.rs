@@ -43,7 +43,7 @@ fn assert_forged_events_delay_no_payment(seed: u64) {
         driver.backend.call_engine(NodeId(0), |engine, now| engine.create_stall_code(now)).unwrap().unwrap();
     let nodes = driver.groups()[0].list_nodes();
     for &victim in &nodes {
-        let datagram = build_forged_datagram(&stall_code, VoterId(victim.0), driver.get_time());
+        let datagram = build_forged_datagram(&stall_code, crate::get_voter_id(&driver, victim), driver.get_time());
         for &receiver in nodes.iter().filter(|&&receiver| receiver != victim) {
             driver.backend.call_engine(receiver, |engine, now| {
                 let received_count = engine.get_metrics().counters["link_received_count"];

@@ -146,6 +146,12 @@ impl TestGroup {
 }
 
 /// Counts the members for which the driver has answered the notice `device_unconfirmed`.
+/// Returns the voter id of `node`, which must have signed a recent event.
+fn get_voter_id(driver: &Driver<Simulation>, node: NodeId) -> huddle_types::VoterId {
+    let events = driver.backend.get_engine(node).unwrap().list_recent_events(usize::MAX);
+    huddle_types::VoterId(events.iter().rfind(|event| event.name == node.to_string()).unwrap().voter)
+}
+
 fn count_confirmations(report: &Report) -> usize {
     report.resources.notes.iter().filter(|note| note.contains("confirmed its device")).count()
 }

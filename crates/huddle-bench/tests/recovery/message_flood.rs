@@ -15,12 +15,18 @@ const SCENARIO: &str =
 const FLOODER: NodeId = NodeId(9);
 const FOUR_FLOODERS: &[NodeId] = &[NodeId(6), NodeId(7), NodeId(8), NodeId(9)];
 
+struct Stall {
+    group: GroupId,
+    voters: [VoterId; 4],
+}
+
 /// Gives every voter 100 messages per second from each of `flooders` for 20 s, and asserts that payments complete.
-fn run_flood_from(flooders: &[NodeId], build_message: impl Fn(u32, &GroupId, &SecretKey) -> Message) -> Report {
+fn run_flood_from(flooders: &[NodeId], build_message: impl Fn(u32, &Stall, &SecretKey) -> Message) -> Report {
     let mut driver = create_driver(&Scenario::parse(SCENARIO, &[]).unwrap()).unwrap();
     driver.form_groups().unwrap();
     let till = driver.backend.get_engine(NodeId(0)).unwrap();
-    let group = till.get_group_id();
+    let voters = [0, 1, 2, 3].map(|node| crate::get_voter_id(&driver, NodeId(node)));
+    let stall = Stall { group: till.get_group_id(), voters };
     let mut senders = Vec::from_iter(flooders.iter().map(|&flooder| {
         let key = driver.backend.get_secret_key(flooder).clone();
         let (group_key, member) = (till.get_group_key(), MemberId::from(&key.get_public_key()));
@@ -30,7 +36,7 @@ fn run_flood_from(flooders: &[NodeId], build_message: impl Fn(u32, &GroupId, &Se
     let mut message_count = 0;
     for index in 0..2000 {
         for (flooder, key, link) in &mut senders {
-            let payload = codec::encode(&build_message(message_count, &group, key));
+            let payload = codec::encode(&build_message(message_count, &stall, key));
             message_count += 1;
             link.send_unscheduled_message(driver.get_time(), Recipient::Neighbors, &payload).unwrap();
             while let Some(transmit) = link.poll_transmit() {
@@ -52,17 +58,17 @@ fn run_flood_from(flooders: &[NodeId], build_message: impl Fn(u32, &GroupId, &Se
 }
 
 /// Runs a flood from one customer, and asserts that no payment is delayed by seconds.
-fn run_flood(build_message: impl Fn(u32, &GroupId, &SecretKey) -> Message) -> Report {
+fn run_flood(build_message: impl Fn(u32, &Stall, &SecretKey) -> Message) -> Report {
     let report = run_flood_from(&[FLOODER], build_message);
     assert!(report.findings.latency_ms.max < 3000.0, "{report}");
     report
 }
 
-fn build_ping(index: u32, _: &GroupId, _: &SecretKey) -> Message {
-    Message::Ping(VoterId(index % 4))
+fn build_ping(index: u32, stall: &Stall, _: &SecretKey) -> Message {
+    Message::Ping(stall.voters[index as usize % 4])
 }
 
-fn build_clock_query(index: u32, _: &GroupId, _: &SecretKey) -> Message {
+fn build_clock_query(index: u32, _: &Stall, _: &SecretKey) -> Message {
     Message::ClockQuery(ClockQuery {
         salt: index.to_le_bytes(),
         is_relayed: false,
@@ -102,9 +108,9 @@ fn several_flooders_delay_no_payment_by_seconds() {
 
 #[test]
 fn carry_requests_of_one_account_do_not_displace_those_of_another() {
-    run_flood(|index, group, key| {
+    run_flood(|index, stall, key| {
         let operations = vec![Operation::new_transfer(AccountId(0), 1); 60];
-        let signed = SignedEntries::sign(group, Entries::new(1000 + 60 * u64::from(index), 0, operations), key);
+        let signed = SignedEntries::sign(&stall.group, Entries::new(1000 + 60 * u64::from(index), 0, operations), key);
         Message::Carry(CarryRequest { carrier_index: None, items: vec![Item::Carried(Box::new(signed))] })
     });
 }
