@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use huddle_ledger::Ledger;
 use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, VoterId, codec};
 
+/// The first carrier and its backups.
+pub(crate) const CARRIER_COUNT: usize = 4;
 const MAX_QUEUED_ITEMS: usize = 256;
 /// No further item is added to a payload of this size, so that an event mostly takes one datagram.
 const FULL_PAYLOAD_BYTES: usize = 1000;
@@ -41,6 +44,11 @@ pub(crate) struct ItemQueue {
     held: Vec<HeldItem>,
     /// The runs of entries that the latest events carry, each with its event.
     carried_runs: VecDeque<(Item, EventId)>,
+}
+
+/// Returns whether the event `id` is unordered and can still be ordered.
+pub(crate) fn is_event_live(ledger: &Ledger, id: EventId) -> bool {
+    ledger.roster().find_index(id.voter).is_some() && ledger.ordering().frontier.get(&id.voter) < Some(&id.sequence)
 }
 
 /// Returns the nonces of both items, if they are runs of one account.

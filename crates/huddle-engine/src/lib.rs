@@ -22,6 +22,7 @@ mod silence;
 mod stall_clock;
 mod tables;
 mod ticket_store;
+mod till;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};

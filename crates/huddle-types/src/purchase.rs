@@ -30,6 +30,14 @@ impl PurchaseTerms {
 }
 
 impl Item {
+    /// Returns the `deadline_s` of each purchase or sale request in the item.
+    pub fn list_deadlines(&self) -> Vec<u32> {
+        match self {
+            Self::Sale(request) => vec![request.terms.deadline_s],
+            _ => self.list_purchases().into_iter().map(|(_, deadline_s)| deadline_s).collect(),
+        }
+    }
+
     /// Returns the transfer and the `deadline_s` of each [`Operation::Purchase`] in the item.
     pub fn list_purchases(&self) -> Vec<(&Transfer, u32)> {
         if let Self::CarriedPurchases(run) = self {

@@ -8,17 +8,15 @@ use std::time::Duration;
 use huddle_ledger::Ledger;
 use huddle_link::{MemberId, Recipient, TrafficClass};
 use huddle_store::Result as StoreResult;
-use huddle_types::{AccountId, Event, EventId, Height, Instant, Item, RunSender, SignedEntries, Voter, codec};
+use huddle_types::{AccountId, Event, Height, Instant, Item, RunSender, SignedEntries, Voter, codec};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Engine;
-use crate::carry::{Backlog, HeldItem};
+use crate::carry::{Backlog, CARRIER_COUNT, HeldItem, is_event_live};
 use crate::message::{CarryRequest, Message, PrerequisiteRequest};
 use crate::outbox::ChainHead;
 
-/// The first carrier and its backups.
-const CARRIER_COUNT: usize = 4;
 /// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
 const BROADCAST_COUNT: u32 = 3;
 /// The limit on the entries of one request, before they are abridged.
@@ -38,11 +36,6 @@ fn find_sender(ledger: &Ledger, item: &Item) -> Option<AccountId> {
         RunSender::Key(key) => ledger.find_account_id(&key),
         RunSender::Account(account) => Some(account),
     }
-}
-
-/// Returns whether the event `id` is unordered and can still be ordered.
-pub(super) fn is_event_live(ledger: &Ledger, id: EventId) -> bool {
-    ledger.roster().find_index(id.voter).is_some() && ledger.ordering().frontier.get(&id.voter) < Some(&id.sequence)
 }
 
 impl Engine {
@@ -172,6 +165,9 @@ impl Engine {
         // A request reaches all voters at about the same time, and an event takes half a round trip and some jitter.
         let created_at = heard_at.map(|time| time.saturating_sub(self.gossip.get_round_trip() * 2 / 3));
         self.items.record_event(self.now, event, created_at);
+        for item in self.till.handle_event(self.now, &self.ledger, event) {
+            self.items.remove_item(item);
+        }
         let own_senders = [Some(RunSender::Key(self.key)), self.order.own_account.map(RunSender::Account)];
         for item in &event.body().payload.items {
             if let Some(run) = item.get_carried_run()

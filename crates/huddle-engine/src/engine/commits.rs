@@ -155,6 +155,7 @@ impl Engine {
         (self.report.sync_at, self.report.is_sync_urgent) = (None, false);
         if self.is_caught_up() {
             self.report.stage_state(&self.ledger, self.order.own_account);
+            self.till.stage_commit(&self.ledger);
         }
         Ok(commit)
     }
@@ -176,6 +177,7 @@ impl Engine {
         let was_current = self.is_current();
         if self.is_caught_up() {
             self.report.publish_state(&mut self.notifications);
+            self.till.finish_commit();
         }
         if self.late_sales.finish_commit(self.report.head.length) {
             self.report.schedule_sync(self.now);

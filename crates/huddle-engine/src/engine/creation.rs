@@ -12,7 +12,7 @@ use rand::RngExt;
 
 use super::Engine;
 use super::admission::EntryBudget;
-use super::carrying::is_event_live;
+use crate::carry::is_event_live;
 
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
@@ -151,10 +151,11 @@ impl Engine {
         let event = Arc::new(Event::sign(self.ledger.group(), body, &self.secret_key));
         self.record_own_event(&event);
         self.commits.has_unsynced_purchase |=
-            event.body().payload.items.iter().any(|item| !item.list_purchases().is_empty());
+            event.body().payload.items.iter().any(|item| !item.list_deadlines().is_empty());
         self.contact.last_turn_at = self.now;
         self.store.append_event(&event);
         self.items.record_event(self.now, &event, None);
+        self.till.handle_event(self.now, &self.ledger, &event);
         // Frames leave gossip only after the sync that this requests has succeeded.
         self.report.request_sync(self.now);
         self.gossip.publish_event(self.now, event.clone());

@@ -64,6 +64,7 @@ use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState};
+use crate::till::Till;
 use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
 
 /// One group's state machine.
@@ -100,6 +101,7 @@ pub struct Engine {
     signer: Signer,
     replication: LogReplication,
     late_sales: LateSales,
+    till: Till,
     progress: Progress,
     barriers: barrier::Barriers,
     certification: statements::Certification,
@@ -264,6 +266,7 @@ impl Engine {
         self.watch_own_events();
         if !self.commits.is_running() {
             self.run_signing_steps()?;
+            self.update_sale_results();
             self.sync_if_due()?;
         }
         if !self.commits.is_running() {
@@ -303,6 +306,7 @@ impl Engine {
     }
 
     fn send_due_frames(&mut self) {
+        self.send_customer_frames();
         self.query_group_clock();
         if !self.is_renewing() && !self.dormancy.is_dormant() {
             self.request_carrier();
@@ -321,7 +325,7 @@ impl Engine {
             LinkEvent::Symbol { peer, symbol } => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_symbol(context, peer, &symbol))?
             }
-            LinkEvent::Customer { .. } => {}
+            LinkEvent::Customer { peer, frame } => self.handle_customer_frame(peer, &frame)?,
             LinkEvent::Message { sender, payload } => self.handle_message(sender, &payload)?,
         }
         Ok(())
@@ -392,9 +396,11 @@ impl Engine {
         if is_finished || self.dormancy.is_dormant() {
             return;
         }
+        let has_audience = !self.holds_only_copy() || self.link.count_members() > 1;
         while let Some(frame) = self.gossip.poll_frame(self.now, |class| self.link.get_grant_time(class)) {
             let OutgoingFrame { class, destination, bytes } = frame;
-            if self.call_hook(|hook, context| hook.filter_frame(context, destination, &bytes)).unwrap_or(true)
+            if has_audience
+                && self.call_hook(|hook, context| hook.filter_frame(context, destination, &bytes)).unwrap_or(true)
                 && let Err(error) = self.link.send_gossip(self.now, class, destination, &bytes)
             {
                 tracing::warn!(%error, "dropped an outgoing frame");

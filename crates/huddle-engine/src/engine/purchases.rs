@@ -231,6 +231,11 @@ impl Engine {
             && !self.has_heard_quorum_since(held.received_at)
     }
 
+    /// Returns whether the group is ordering, and a quorum's frames keep arriving.
+    pub(super) fn is_quorum_present(&self) -> bool {
+        self.has_frames_of_quorum(|time| self.now - time < FRAME_TIMEOUT) && self.is_quorum_receiving()
+    }
+
     /// Frames alone do not count, because a voter that receives nothing still sends them.
     fn has_heard_quorum_since(&self, start: Instant) -> bool {
         self.purchases.clock.has_quorum_answered_since(start)
@@ -305,9 +310,8 @@ impl Engine {
     }
 
     pub(super) fn handle_clock_query(&mut self, sender: Sender, query: &ClockQuery) {
-        let usable_leads_s = -i64::from(CLOCK_TOLERANCE_S)..=MAX_CLOCK_LEAD_S.into();
-        if self.get_clock_lead_s().is_some_and(|lead_s| !usable_leads_s.contains(&lead_s)) {
-            // The wall clock has jumped. Once this event is ordered, the group has a new offset for it.
+        if self.has_wall_clock_jumped() {
+            // Once this event is ordered, the group has a new offset for it.
             self.submit_item(Item::RequestCheckpoint);
         } else if let Some(reply) = self.build_clock_reply(query.salt)
             && !query.answered.contains(&(&self.key).into())
@@ -322,6 +326,11 @@ impl Engine {
     pub(super) fn handle_clock_reply(&mut self, voter: MemberId, reply: ClockReply) {
         self.purchases.clock.handle_reply(self.now, voter, reply);
         self.lifecycle.is_outbox_stale |= self.outbox.get_request_count() > 0;
+    }
+
+    pub(super) fn has_wall_clock_jumped(&self) -> bool {
+        let usable_leads_s = -i64::from(CLOCK_TOLERANCE_S)..=MAX_CLOCK_LEAD_S.into();
+        self.get_clock_lead_s().is_some_and(|lead_s| !usable_leads_s.contains(&lead_s))
     }
 
     fn build_clock_reply(&self, salt: [u8; 4]) -> Option<ClockReply> {

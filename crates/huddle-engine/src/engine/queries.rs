@@ -58,6 +58,7 @@ impl Engine {
             missing_entry_count: self.replication.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum(),
             is_restoring_log: self.is_restoring_log(),
             has_unconfirmed_copy: self.has_unconfirmed_copy(),
+            holds_only_copy: self.holds_only_copy(),
             new_id_prefix: self.compute_new_id_prefix().filter(|_| !self.is_archive()),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,

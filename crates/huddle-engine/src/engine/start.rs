@@ -21,6 +21,7 @@ use crate::outbox::Outbox;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
+use crate::till::Till;
 use crate::view::check_invite;
 use crate::{Config, Error, NewGroup, Result};
 
@@ -150,7 +151,10 @@ impl Engine {
             max_payload_bytes,
             seed: rng.random(),
         };
-        let link = Link::new(link_config, now).map_err(Error::for_parameter("max_payload_bytes"))?;
+        let mut link = Link::new(link_config, now).map_err(Error::for_parameter("max_payload_bytes"))?;
+        if genesis.accepts_sale_requests() {
+            link.enable_customer_frames(ledger.group());
+        }
         let max_frame_bytes = link.get_max_frame_bytes();
         let gossip_config =
             GossipConfig { member: (&key).into(), group: *ledger.group(), medium, max_frame_bytes, seed: rng.random() };
@@ -182,6 +186,7 @@ impl Engine {
             evidence: Default::default(),
             replication: LogReplication::load(&store)?,
             late_sales: LateSales::load(&store)?,
+            till: Till::new(&local.group_key, medium),
             dormancy: Default::default(),
             lifecycle: Default::default(),
             monitor: Default::default(),

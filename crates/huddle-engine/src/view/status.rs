@@ -118,6 +118,10 @@ pub struct Status {
     /// Whether this device no longer takes part, and a member may lack entries that only it holds.
     #[serde(default)]
     pub has_unconfirmed_copy: bool,
+    /// Whether this device is a stall's only member. If it is lost, the stall is paid only for its last collected statement
+    /// and the receipts that customers hand in. Invite a second staff device to keep a copy.
+    #[serde(default)]
+    pub holds_only_copy: bool,
     /// Present while the node lacks entries that this account may have submitted. None of them has an id that starts with
     /// this text, so a request with such an id does not wait for them, unless it is a purchase or a refund or needs a ticket.
     #[serde(default, skip_serializing_if = "Option::is_none")]

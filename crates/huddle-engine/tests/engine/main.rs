@@ -11,6 +11,7 @@ mod intent;
 mod lag;
 mod last_copy;
 mod leaving;
+mod light_customers;
 mod network;
 mod newcomers;
 mod payment_requests;

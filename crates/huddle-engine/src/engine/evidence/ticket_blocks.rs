@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{Credential, Instant, Item, Operation, Payload, PublicKey};
+use huddle_types::{Credential, Instant, Item, Operation, Payload, PaymentSource, PublicKey};
 
 use crate::engine::Engine;
 
@@ -80,13 +80,17 @@ impl Engine {
     /// that member may become a carrier, and may not hold them.
     pub(in crate::engine) fn find_required_ticket_block(&self, item: &Item, payload: &Payload) -> Option<Item> {
         let queue = Some(&self.evidence.ticket_blocks.queue).filter(|queue| !queue.is_empty())?;
-        let operations = self.ledger.expand_entries(item)?.entries.operations;
+        let sale_draws = if let Item::Sale(request) = item { &request.terms.draws[..] } else { &[] };
+        let operations = self.ledger.expand_entries(item).map(|signed| signed.entries.operations).unwrap_or_default();
         let is_sole_voter = self.ledger.roster().voters.len() == 1;
         let is_required = |key: &PublicKey| {
-            operations.iter().any(|operation| match operation {
-                Operation::Join(join) => is_sole_voter && matches!(join.admission.credential, Credential::Invite(_)),
-                _ => operation.get_draws().iter().any(|draw| draw.ticket.key == *key),
-            })
+            sale_draws.iter().any(|draw| draw.source == PaymentSource::Ticket(*key))
+                || operations.iter().any(|operation| match operation {
+                    Operation::Join(join) => {
+                        is_sole_voter && matches!(join.admission.credential, Credential::Invite(_))
+                    }
+                    _ => operation.get_draws().iter().any(|draw| draw.ticket.key == *key),
+                })
         };
         let mut blocks = queue.iter().filter(|(key, _)| is_required(key)).map(|(_, block)| block);
         blocks.find(|block| !payload.items.contains(block) && self.ledger.has_effect(block)).cloned()

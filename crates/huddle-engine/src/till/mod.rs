@@ -1,0 +1,311 @@
+//! A voter's side of the exchange with customers that hold no ledger: `docs/protocol/customers.md`.
+//!
+//! It holds nothing that must survive a crash, because customers repeat whatever is unanswered.
+
+mod roster_proof;
+mod shares;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use huddle_customer::frame::{Frame, Open, Part, Query, RosterHint, Service, Subject};
+use huddle_customer::{PRESENCE_TIMEOUT, Session, StallSecret};
+use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
+use huddle_link::PeerTable;
+use huddle_store::{Result as StoreResult, Store};
+use huddle_types::{
+    Destination, Event, EventId, ExchangeKey, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId, SaleRequest,
+    SecretKey, VoterKeys, codec,
+};
+
+use self::roster_proof::RosterProofs;
+use self::shares::ShareQueue;
+use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
+
+/// New customers wait, unsigned, while a request has waited this long for its result.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
+/// A request that no event holds by then was dropped from the queue of items.
+const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PENDING_COUNT: usize = 2048;
+const MAX_SESSION_COUNT: usize = 256;
+const MAX_QUEUED_FRAMES: usize = 64;
+/// How many voters answer a `Hello` while each can speak for a quorum.
+const VOUCHING_VOTER_COUNT: usize = 2;
+/// Queries that were sent before a roster proof arrived do not cause another.
+const ROSTER_PROOF_INTERVAL: Duration = Duration::from_millis(40);
+/// The delay of ordering that a till assumes before its first sale, in carrier delays.
+const INITIAL_DELAY_COUNT: u32 = 4;
+
+/// What the engine knows at the time of a call. There is none unless this node is a voter and current.
+pub(crate) struct Context<'a> {
+    pub now: Instant,
+    pub ledger: &'a Ledger,
+    pub store: &'a Store,
+    pub secret_key: &'a SecretKey,
+    /// The group's clock, unless this voter's wall clock has jumped.
+    pub clock_s: Option<u32>,
+    /// Whether the group is ordering, and this voter has just heard a quorum.
+    pub is_quorum_present: bool,
+    /// Whether every record of `ledger` is durable.
+    pub is_durable: bool,
+    /// How long a voter takes to answer with an event.
+    pub carrier_delay: Duration,
+}
+
+/// A request without a result.
+struct PendingSale {
+    seen_at: Instant,
+    /// The unordered event that holds it.
+    event: Option<EventId>,
+    /// Where its share goes, once this voter has heard the customer.
+    customer: Option<Destination>,
+}
+
+/// Pass it customers' frames and the group's events. Call [`Self::update_results`] after ordering, [`Self::stage_commit`] and
+/// [`Self::finish_commit`] around each commit, and then [`Self::poll_frame`].
+pub(crate) struct Till {
+    secret: StallSecret,
+    is_broadcast: bool,
+    /// Saves the key agreement for a customer's later frames.
+    sessions: BTreeMap<ExchangeKey, Session>,
+    pending: BTreeMap<SaleId, PendingSale>,
+    /// The entries of the sales index that [`Self::update_results`] has seen.
+    index_length: u32,
+    /// A moving average of the time from a request to its execution.
+    mean_delay: Option<Duration>,
+    shares: ShareQueue,
+    roster_proofs: RosterProofs,
+    roster_proof_times: PeerTable<Option<Instant>>,
+    frames: VecDeque<(Destination, Frame)>,
+}
+
+impl Till {
+    pub fn new(group_key: &GroupKey, medium: Medium) -> Self {
+        Self {
+            secret: StallSecret::from_group_key(group_key),
+            is_broadcast: medium == Medium::Broadcast,
+            sessions: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            index_length: 0,
+            mean_delay: None,
+            shares: ShareQueue::default(),
+            roster_proofs: RosterProofs::default(),
+            roster_proof_times: PeerTable::default(),
+            frames: VecDeque::new(),
+        }
+    }
+
+    pub fn get_exchange_key(&self) -> ExchangeKey {
+        self.secret.get_exchange_key()
+    }
+
+    /// Answers a customer's `frame`, and returns the authentic items that this voter may have to carry.
+    pub fn handle_frame(&mut self, context: &Context, peer: PeerId, frame: &[u8]) -> StoreResult<Vec<HeldItem>> {
+        let Some((session, query)) = self.unseal_query(frame) else { return Ok(Vec::new()) };
+        let (ledger, voters) = (context.ledger, VoterKeys::from(context.ledger.roster()));
+        let Some(own_index) = voters.find_index(&context.secret_key.get_public_key()) else { return Ok(Vec::new()) };
+        let keys = voters.as_slice();
+        let order =
+            Vec::from_iter(keys.iter().cycle().skip(usize::from(query.first_voter) % keys.len()).take(keys.len()));
+        let rank = order.iter().position(|&key| *key == keys[usize::from(own_index)]).unwrap_or(0);
+        let customer = if self.is_broadcast { Destination::Broadcast } else { Destination::Peer(peer) };
+        let has_roster = query.roster == Some(RosterHint::from(voters.compute_digest()));
+        if !has_roster && rank == 0 {
+            self.send_roster_proof(context, customer, &query)?;
+        }
+        let (mut should_open, mut items) = (false, Vec::new());
+        for part in query.parts.iter().take(Query::MAX_PARTS) {
+            match part {
+                Part::Hello => should_open = true,
+                Part::Request { request, remaining_s } => {
+                    items.extend(self.handle_request(context, customer, request, *remaining_s))
+                }
+                Part::Revocation(revocation) => items.extend(
+                    Some(Item::RevokeTicket(Box::new(revocation.clone()))).filter(|item| ledger.has_effect(item)),
+                ),
+                Part::Poll { answered, .. } if has_roster && answered.contains(own_index) => {}
+                Part::Poll { subject, .. } => should_open |= !self.handle_poll(ledger, customer, *subject),
+            }
+        }
+        let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
+        if should_open && is_needed && !query.opened.contains(own_index) {
+            let open = self.build_open(context, query.round, own_index);
+            open.into_iter().for_each(|open| self.queue_frame(customer, session.seal_open(&open)));
+        }
+        let find_id = |key| Some(ledger.roster().find_voter_by_key(key)?.id);
+        let carriers = Vec::from_iter(order[..rank].iter().rev().copied().filter_map(find_id));
+        let hold_item =
+            |item| HeldItem { item, carriers: carriers.clone(), due_since: context.now, received_at: context.now };
+        Ok(items.into_iter().filter(|_| rank < CARRIER_COUNT).map(hold_item).collect())
+    }
+
+    fn unseal_query(&mut self, frame: &[u8]) -> Option<(Session, Query)> {
+        let Ok(Frame::Query { ephemeral_key, ciphertext }) = codec::decode(frame) else { return None };
+        let session =
+            self.sessions.get(&ephemeral_key).cloned().or_else(|| self.secret.accept_session(ephemeral_key))?;
+        let query = session.unseal_query(&ciphertext)?;
+        if self.sessions.len() == MAX_SESSION_COUNT {
+            self.sessions.clear();
+        }
+        self.sessions.insert(ephemeral_key, session.clone());
+        Some((session, query))
+    }
+
+    /// Returns the item that orders `request`, unless it has a result, is in an event, or is not authentic.
+    fn handle_request(
+        &mut self,
+        context: &Context,
+        customer: Destination,
+        request: &SaleRequest,
+        remaining_s: u32,
+    ) -> Option<Item> {
+        let (ledger, terms) = (context.ledger, &request.terms);
+        let id = terms.compute_sale_id(ledger.group());
+        if ledger.find_sale_result(terms).is_some() {
+            self.shares.request_answer(Subject::Sale(id), Some(terms.clone()), customer);
+            return None;
+        }
+        if let Some(PendingSale { event: Some(_), customer: known, .. }) = self.pending.get_mut(&id) {
+            *known = Some(customer);
+            return None;
+        }
+        // An event makes the purchase apply whenever a quorum orders it. So only a customer that has just heard a quorum
+        // gets one, or a purchase that has lapsed.
+        let (clock_s, sent_clock_s) = (context.clock_s?, terms.deadline_s.saturating_sub(remaining_s));
+        let max_age_s = PRESENCE_TIMEOUT.as_secs() as u32 + CLOCK_TOLERANCE_S;
+        let is_timely = clock_s.saturating_sub(sent_clock_s) <= max_age_s || clock_s > terms.deadline_s;
+        let item = Item::Sale(Box::new(ledger.abridge_request(request)));
+        if !is_timely || self.pending.len() >= MAX_PENDING_COUNT || !ledger.has_effect(&item) {
+            return None;
+        }
+        self.pending.entry(id).or_insert(PendingSale { seen_at: context.now, event: None, customer: Some(customer) });
+        Some(item)
+    }
+
+    /// Returns false if `subject` is a sale that this voter has never seen.
+    fn handle_poll(&mut self, ledger: &Ledger, customer: Destination, subject: Subject) -> bool {
+        if let Subject::Sale(id) = subject
+            && ledger.sales().find_request(&id).is_none()
+        {
+            return self.pending.get_mut(&id).map(|pending| pending.customer = Some(customer)).is_some();
+        }
+        self.shares.request_answer(subject, None, customer);
+        true
+    }
+
+    fn build_open(&self, context: &Context, round: u8, voter_index: u8) -> Option<Open> {
+        let voter_count = context.ledger.roster().voters.len();
+        let longest_wait = self.pending.values().map(|sale| context.now - sale.seen_at).max().unwrap_or_default();
+        let service = match context.ledger.is_dissolved() {
+            true => Service::Dissolved,
+            false if longest_wait > OVERLOAD_DELAY => Service::Overloaded,
+            false => Service::Available,
+        };
+        let initial_delay = context.carrier_delay * INITIAL_DELAY_COUNT * u32::from(voter_count > 1);
+        let expected_wait = (self.mean_delay.unwrap_or(initial_delay) * 3 / 2).max(longest_wait);
+        Some(Open {
+            round,
+            voter_index,
+            voter_count: voter_count.try_into().ok()?,
+            is_quorum_present: context.is_quorum_present,
+            service,
+            clock_s: context.clock_s?,
+            expected_wait_ms: expected_wait.min(OVERLOAD_DELAY).as_millis() as u16,
+        })
+    }
+
+    fn send_roster_proof(&mut self, context: &Context, customer: Destination, query: &Query) -> StoreResult<()> {
+        let receiver = if let Destination::Peer(peer) = customer { peer } else { PeerId(0) };
+        let sent_at = self.roster_proof_times.get_or_insert(context.now, receiver);
+        if sent_at.is_none_or(|time| context.now - time >= ROSTER_PROOF_INTERVAL) {
+            *sent_at = Some(context.now);
+            let proof = self.roster_proofs.find_proof(context.ledger, context.store, query.trusted_epoch)?;
+            proof.into_iter().for_each(|proof| self.queue_frame(customer, Frame::Roster(proof)));
+        }
+        Ok(())
+    }
+
+    fn queue_frame(&mut self, customer: Destination, frame: Frame) {
+        if self.frames.len() < MAX_QUEUED_FRAMES {
+            self.frames.push_back((customer, frame));
+        }
+    }
+
+    /// Notes the requests in the unordered `event`. One without an effect does not count, or a dishonest voter could keep
+    /// the others from carrying the authentic one. Returns those that count.
+    pub fn handle_event<'a>(&mut self, now: Instant, ledger: &Ledger, event: &'a Event) -> Vec<&'a Item> {
+        let mut items = Vec::new();
+        for item in &event.body().payload.items {
+            if let Item::Sale(request) = item
+                && self.pending.len() < MAX_PENDING_COUNT
+                && ledger.has_effect(item)
+            {
+                let new = PendingSale { seen_at: now, event: None, customer: None };
+                self.pending.entry(request.terms.compute_sale_id(ledger.group())).or_insert(new).event =
+                    Some(event.id());
+                items.push(item);
+            }
+        }
+        items
+    }
+
+    /// Queues a share for each sale that `ledger` has executed since the last call, if this node `is_current`.
+    pub fn update_results(&mut self, now: Instant, ledger: &Ledger, is_current: bool) {
+        let length = ledger.sales().head().length;
+        let start = std::mem::replace(&mut self.index_length, length).min(length);
+        for entry in ledger.sales().iter_entries(if is_current { start } else { length }..length) {
+            let IndexEntry::Sale(sale) = entry else { continue };
+            let pending = self.pending.remove(&sale.id);
+            if let Some(delay) = pending.as_ref().map(|pending| (now - pending.seen_at).min(OVERLOAD_DELAY)) {
+                self.mean_delay = Some(self.mean_delay.map_or(delay, |mean| (3 * mean + delay) / 4));
+            }
+            let customer =
+                pending.and_then(|sale| sale.customer).or(self.is_broadcast.then_some(Destination::Broadcast));
+            customer
+                .into_iter()
+                .for_each(|customer| self.shares.request_answer(Subject::Sale(sale.id), None, customer));
+        }
+    }
+
+    /// Forgets the requests that were dropped, or ordered without an effect.
+    pub fn remove_dropped_requests(&mut self, now: Instant, ledger: &Ledger, has_unordered_payload: bool) {
+        self.pending.retain(|_, sale| match sale.event {
+            Some(event) => has_unordered_payload && is_event_live(ledger, event),
+            None => now - sale.seen_at < UNCARRIED_TIMEOUT,
+        });
+    }
+
+    /// Returns when the next share is due. It needs a commit first unless [`Context::is_durable`].
+    pub fn get_share_time(&self) -> Option<Instant> {
+        self.shares.get_due_time()
+    }
+
+    /// Reads the answers that the starting commit makes durable.
+    pub fn stage_commit(&mut self, ledger: &Ledger) {
+        self.shares.stage_commit(ledger);
+    }
+
+    /// Releases those answers.
+    pub fn finish_commit(&mut self) {
+        self.shares.finish_commit();
+    }
+
+    /// Drops what waits to be sent, because this node is no voter or is not current.
+    pub fn discard_answers(&mut self) {
+        (self.shares, self.frames) = Default::default();
+    }
+
+    /// Returns false if [`Self::poll_frame`] has nothing to do.
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty() || self.get_share_time().is_some()
+    }
+
+    /// Returns the next frame and its receiver.
+    pub fn poll_frame(&mut self, context: &Context) -> Option<(Destination, Frame)> {
+        if self.frames.is_empty() {
+            let shares = self.shares.sign_due_shares(context);
+            self.frames.extend(shares.into_iter().map(|(customer, share)| (customer, Frame::Share(share))));
+        }
+        self.frames.pop_front()
+    }
+}

@@ -1,0 +1,96 @@
+//! The answers that wait for this voter's next share.
+//!
+//! **A share holds only answers that were read from a ledger whose every record is durable.**
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_customer::frame::Subject;
+use huddle_ledger::Ledger;
+use huddle_types::{Destination, IndexMark, Instant, ResultShare, SaleTerms, SealedResult, VoterKeys};
+
+use super::Context;
+
+/// A share takes about 200 bytes of airtime and each result 17, so a busy voter of several collects results for this long.
+const SHARE_INTERVAL: Duration = Duration::from_millis(100);
+/// Keeps a share in one datagram.
+const MAX_SHARE_RESULTS: usize = 40;
+const MAX_QUESTION_COUNT: usize = 512;
+
+/// The answers that one state of the ledger gives.
+struct Answers {
+    mark: IndexMark,
+    voters: VoterKeys,
+    results: Vec<(Subject, Option<SealedResult>)>,
+}
+
+#[derive(Default)]
+pub(super) struct ShareQueue {
+    /// Each with the request's terms, if it may have a result without a record, and its receiver.
+    questions: BTreeMap<Subject, (Option<SaleTerms>, Destination)>,
+    staged: Option<Answers>,
+    durable: Option<Answers>,
+    next_share_at: Instant,
+}
+
+impl ShareQueue {
+    pub fn request_answer(&mut self, subject: Subject, terms: Option<SaleTerms>, customer: Destination) {
+        if self.questions.len() < MAX_QUESTION_COUNT {
+            self.questions.insert(subject, (terms, customer));
+        }
+    }
+
+    pub fn get_due_time(&self) -> Option<Instant> {
+        (!self.questions.is_empty()).then_some(self.next_share_at)
+    }
+
+    fn read_answers(&self, ledger: &Ledger) -> Option<Answers> {
+        let (sales, mark) = (ledger.sales(), IndexMark::from(ledger.sales().head()));
+        let seal_answer = |subject: &Subject, terms: Option<&SaleTerms>| match subject {
+            Subject::Sale(id) => {
+                let result = terms.map_or_else(|| sales.find_request(id), |terms| ledger.find_sale_result(terms));
+                Some(SealedResult::seal(id, &mark, &result?))
+            }
+            Subject::Purchase(id) => Some(SealedResult::seal(id, &mark, &sales.find_purchase(id)?)),
+            Subject::Source(source) => Some(SealedResult::seal(source, &mark, &sales.get_source_status(source))),
+        };
+        let results =
+            self.questions.iter().map(|(subject, (terms, _))| (*subject, seal_answer(subject, terms.as_ref())));
+        (!self.questions.is_empty()).then(|| Answers {
+            mark,
+            voters: ledger.roster().into(),
+            results: results.collect(),
+        })
+    }
+
+    pub fn stage_commit(&mut self, ledger: &Ledger) {
+        self.staged = self.read_answers(ledger);
+    }
+
+    pub fn finish_commit(&mut self) {
+        self.durable = self.staged.take();
+    }
+
+    pub fn sign_due_shares(&mut self, context: &Context) -> Vec<(Destination, ResultShare)> {
+        if self.get_due_time().is_none_or(|time| time > context.now) {
+            return Vec::new();
+        }
+        let durable = self.durable.take();
+        let answers = if context.is_durable { self.read_answers(context.ledger) } else { durable };
+        let Some(Answers { mark, voters, results }) = answers else { return Vec::new() };
+        self.next_share_at = context.now + SHARE_INTERVAL * u32::from(voters.as_slice().len() > 1);
+        let mut batches: Vec<(Destination, Vec<SealedResult>)> = Vec::new();
+        for (subject, result) in results {
+            let (Some((_, customer)), Some(result)) = (self.questions.remove(&subject), result) else { continue };
+            match batches.iter_mut().find(|(each, batch)| *each == customer && batch.len() < MAX_SHARE_RESULTS) {
+                Some((_, batch)) => batch.push(result),
+                None => batches.push((customer, vec![result])),
+            }
+        }
+        let (group, clock_s) = (context.ledger.group(), context.clock_s.unwrap_or(context.ledger.get_block_clock_s()));
+        let sign_batch = |(customer, results)| {
+            Some((customer, ResultShare::sign(group, &voters, mark, clock_s, results, context.secret_key)?))
+        };
+        batches.into_iter().filter_map(sign_batch).collect()
+    }
+}

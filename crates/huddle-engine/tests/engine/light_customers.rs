@@ -1,0 +1,471 @@
+//! Purchases by customers that hold no ledger, from their first frame to their receipt.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use huddle_customer::{Output, StallState, TrustedRoster, Visit, VisitConfig};
+use huddle_engine::{Config, Engine, NewGroup, Request};
+use huddle_store::MemoryDisk;
+use huddle_types::{
+    BearerTicket, Currency, Destination, DirectVerifier, Hash, KeySeed, Medium, PeerId, PurchaseTag, Rejection,
+    SaleDraw, SaleReceipt, SaleRequest, SaleResult, SaleTerms, SecretKey, StallCode, TicketRevocation, Transmit,
+    VendorIdentity,
+};
+
+use crate::network::Network;
+
+const STEP: Duration = Duration::from_millis(5);
+/// The customer's index among the senders.
+const CUSTOMER: usize = 100;
+const TIMEOUT_S: u32 = 30;
+
+fn get_operator_key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+fn issue_ticket(index: u8) -> BearerTicket {
+    BearerTicket::issue(Currency::default(), 5000, KeySeed([10 + index; 32]), &get_operator_key())
+}
+
+/// A vendor's stall and one customer.
+struct Stall {
+    network: Network,
+    medium: Medium,
+    max_payload_bytes: usize,
+    code: StallCode,
+    visit: Option<Visit>,
+    roster: Option<TrustedRoster>,
+    revocations: Vec<TicketRevocation>,
+    outputs: Vec<Output>,
+    loss_percent: u8,
+    /// The devices that neither send nor receive.
+    absent: Vec<usize>,
+    /// The devices that receive and are not heard.
+    muted: Vec<usize>,
+    sent: Vec<(usize, Transmit)>,
+}
+
+impl Stall {
+    fn open(staff_count: usize) -> Self {
+        Self::open_on(staff_count, Medium::Broadcast, 1400)
+    }
+
+    fn open_on(staff_count: usize, medium: Medium, max_payload_bytes: usize) -> Self {
+        let identity = VendorIdentity::issue(
+            "Tacos".parse().unwrap(),
+            Currency::default(),
+            4000,
+            KeySeed([2; 32]),
+            &get_operator_key(),
+        );
+        let mut network = Network::default();
+        network.add_device(MemoryDisk::new(), |config, store, now| {
+            let group = NewGroup::new_stall(&config, &identity, None)?;
+            Engine::create(Config { medium, max_payload_bytes, ..config }, store, group, now)
+        });
+        network.devices[0].engine.save_vendor_seed(network.now, identity.seed).unwrap();
+        let code = network.devices[0].engine.create_customer_code(network.now).unwrap();
+        let (visit, roster, revocations, outputs, absent, muted, sent) = Default::default();
+        let mut stall = Self {
+            network,
+            medium,
+            max_payload_bytes,
+            code,
+            visit,
+            roster,
+            revocations,
+            outputs,
+            loss_percent: 0,
+            absent,
+            muted,
+            sent,
+        };
+        stall.add_staff(staff_count - 1);
+        stall.print_code();
+        stall
+    }
+
+    fn add_staff(&mut self, count: usize) {
+        let (medium, max_payload_bytes) = (self.medium, self.max_payload_bytes);
+        for _ in 0..count {
+            let invite = self.network.devices[0].engine.create_invite(self.network.now).unwrap();
+            self.network.add_device(MemoryDisk::new(), |config, store, now| {
+                Engine::join(Config { medium, max_payload_bytes, ..config }, store, &invite, "", now)
+            });
+            self.run_for(Duration::from_secs(10));
+        }
+    }
+
+    fn print_code(&mut self) {
+        self.code = self.network.devices[0].engine.create_customer_code(self.network.now).unwrap();
+    }
+
+    /// Replaces the visit, as a restart of the customer's device does.
+    fn start_visit(&mut self) -> &mut Visit {
+        let config = VisitConfig {
+            code: self.code.clone(),
+            roster: self.roster.clone(),
+            revocations: self.revocations.clone(),
+            medium: self.medium,
+            max_payload_bytes: self.max_payload_bytes,
+            seed: Hash::compute("visit", &self.network.now).0,
+            verifier: Arc::new(DirectVerifier),
+        };
+        self.visit.insert(Visit::new(config).unwrap())
+    }
+
+    fn get_visit(&mut self) -> &mut Visit {
+        self.visit.as_mut().unwrap()
+    }
+
+    fn run_step(&mut self) {
+        let (now, first_index) = (self.network.now, self.sent.len());
+        for (index, device) in self.network.devices.iter_mut().enumerate() {
+            if device.engine.poll_timeout().is_some_and(|time| time <= now) {
+                device.engine.handle_timeout(now);
+            }
+            self.sent.extend(std::iter::from_fn(|| device.engine.poll_transmit(now)).map(|sent| (index, sent)));
+            while device.engine.poll_notification().is_some() {}
+        }
+        self.sent.extend(std::iter::from_fn(|| self.visit.as_mut()?.poll_transmit(now)).map(|sent| (CUSTOMER, sent)));
+        self.network.now += STEP;
+        for index in first_index..self.sent.len() {
+            self.deliver_datagram(index);
+        }
+        while let Some(output) = self.visit.as_mut().and_then(Visit::poll_output) {
+            match output {
+                Output::Roster(roster) => self.roster = Some(roster),
+                output => self.outputs.push(output),
+            }
+        }
+    }
+
+    fn deliver_datagram(&mut self, index: usize) {
+        let (source, Transmit { destination, payload }) = &self.sent[index];
+        assert!(payload.len() <= self.max_payload_bytes);
+        let (now, peer) = (self.network.now, PeerId(*source as u64));
+        for receiver in (0..self.network.devices.len()).chain([CUSTOMER]).filter(|receiver| receiver != source) {
+            let is_addressed = match destination {
+                Destination::Broadcast => self.medium == Medium::Broadcast || receiver != CUSTOMER,
+                Destination::Peer(peer) => peer.0 == receiver as u64,
+            };
+            let draw = u16::from_le_bytes(Hash::compute("loss", &(index, receiver, now)).truncate()) % 100;
+            let is_cut = self.muted.contains(source) || self.absent.contains(source) || self.absent.contains(&receiver);
+            match (self.network.devices.get_mut(receiver), &mut self.visit) {
+                _ if !is_addressed || is_cut || draw < self.loss_percent.into() => {}
+                (Some(device), _) => device.engine.handle_datagram(now, peer, payload),
+                (None, Some(visit)) => _ = visit.handle_datagram(now, peer, payload),
+                (None, None) => {}
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.network.now + duration;
+        while self.network.now < end {
+            self.run_step();
+        }
+    }
+
+    #[track_caller]
+    fn wait_for<T>(&mut self, find: impl Fn(&mut Self) -> Option<T>) -> T {
+        let deadline = self.network.now + Duration::from_secs(20);
+        loop {
+            if let Some(value) = find(self) {
+                return value;
+            }
+            assert!(self.network.now < deadline, "timeout");
+            self.run_step();
+        }
+    }
+
+    fn get_stall_state(&mut self) -> StallState {
+        let now = self.network.now;
+        self.get_visit().get_stall_state(now)
+    }
+
+    /// Starts a visit, waits for the stall, and returns the purchase `tag` of `amount` from the offset `start` of `ticket`.
+    #[track_caller]
+    fn sign_request(&mut self, ticket: &BearerTicket, tag: u8, start: u64, amount: u64) -> SaleRequest {
+        let now = self.network.now;
+        self.start_visit().set_waiting(now, true);
+        let clock_s = self.wait_for(|stall| match stall.get_stall_state() {
+            StallState::Available { clock_s } => Some(clock_s),
+            _ => None,
+        });
+        self.get_visit().set_waiting(now, false);
+        let ((source, grant), (memo, name)) = (ticket.ticket.to_source(), Default::default());
+        let draws = vec![SaleDraw { source, start, amount }];
+        let terms = SaleTerms { tag: PurchaseTag([tag; 8]), memo, name, deadline_s: clock_s + TIMEOUT_S, draws };
+        SaleRequest::sign(&self.code.genesis.compute_group_id(), terms, [(&ticket.seed.to_secret_key(), grant)])
+    }
+
+    fn submit_request(&mut self, request: &SaleRequest) {
+        let now = self.network.now;
+        self.get_visit().submit_request(now, request.clone());
+    }
+
+    fn resume_request(&mut self, request: &SaleRequest) {
+        let now = self.network.now;
+        self.start_visit().resume_request(now, request.clone());
+    }
+
+    /// Waits for a result, and checks that its receipt holds a quorum's shares.
+    #[track_caller]
+    fn wait_for_result(&mut self) -> SaleResult {
+        let Output::Answered { id, result, receipt } = self.wait_for(|stall| stall.outputs.pop()) else { panic!() };
+        let (voters, SaleReceipt { genesis, shares, .. }) = (receipt.get_voters(), *receipt);
+        assert_eq!(shares.len(), voters.get_quorum());
+        assert!(shares.is_sorted_by(|left, right| left.signer_index < right.signer_index));
+        for share in shares {
+            assert!(share.verify(&genesis.compute_group_id(), &voters, &DirectVerifier));
+            assert!(share.find_answer(&id).unwrap().implies(&result));
+        }
+        result
+    }
+
+    #[track_caller]
+    fn complete_purchase(&mut self, ticket_index: u8, amount: u64) -> SaleRequest {
+        let request = self.sign_request(&issue_ticket(ticket_index), ticket_index, 0, amount);
+        self.submit_request(&request);
+        assert!(matches!(self.wait_for_result(), SaleResult::Applied { refunded: 0, .. }));
+        request
+    }
+
+    fn get_takings(&self) -> i64 {
+        self.network.devices[0].engine.get_balance().final_balance
+    }
+
+    /// Returns how many datagrams the senders for which `is_counted` holds send within `duration`.
+    fn count_datagrams(&mut self, duration: Duration, is_counted: impl Fn(usize) -> bool) -> usize {
+        self.sent.clear();
+        self.run_for(duration);
+        self.sent.iter().filter(|(source, _)| is_counted(*source)).count()
+    }
+
+    fn restart_till(&mut self, disk: crate::network::Disk) {
+        let others = self.network.devices.split_off(1);
+        self.network.devices.clear();
+        self.network.add_device(disk, Engine::open);
+        self.network.devices.extend(others);
+    }
+}
+
+#[test]
+fn purchases_complete_under_loss_on_each_medium_and_frame_size() {
+    for staff_count in [1, 2, 4, 7] {
+        for (medium, max_payload_bytes) in
+            [(Medium::Broadcast, 1400), (Medium::Broadcast, 128), (Medium::Unicast, 1400)]
+        {
+            let mut stall = Stall::open_on(staff_count, medium, max_payload_bytes);
+            stall.loss_percent = 20;
+            for index in 0..10 {
+                stall.roster = None;
+                stall.complete_purchase(index, 100);
+            }
+            assert!(stall.get_visit().is_idle() && stall.get_visit().poll_timeout().is_none());
+            assert_eq!(stall.count_datagrams(Duration::from_secs(5), |source| source == CUSTOMER), 0);
+            assert_eq!(stall.get_takings(), 1000, "{staff_count} staff, {medium:?}, {max_payload_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn customer_signs_nothing_while_no_quorum_answers() {
+    let mut stall = Stall::open(4);
+    let now = stall.network.now;
+    stall.absent = vec![2, 3];
+    stall.start_visit().set_waiting(now, true);
+    for _ in 0..2000 {
+        stall.run_step();
+        assert_eq!(stall.get_stall_state(), StallState::Unheard);
+    }
+    stall.get_visit().set_waiting(now, false);
+    assert_eq!(stall.get_visit().poll_timeout(), None);
+}
+
+#[test]
+fn purchase_completes_whichever_voter_is_absent() {
+    for absent in 0..4 {
+        let mut stall = Stall::open(4);
+        for index in 0..4 {
+            let request = stall.sign_request(&issue_ticket(index), index, 0, 100);
+            stall.absent = vec![absent];
+            stall.submit_request(&request);
+            assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+        }
+    }
+}
+
+#[test]
+fn shares_of_half_of_the_voters_are_no_result() {
+    let mut stall = Stall::open(4);
+    let request = stall.complete_purchase(0, 100);
+    stall.run_for(Duration::from_secs(2));
+    stall.muted = vec![0, 1];
+    stall.resume_request(&request);
+    stall.run_for(Duration::from_secs(3));
+    assert_eq!(stall.outputs, []);
+    stall.muted.clear();
+    assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+}
+
+#[test]
+fn till_sends_no_share_before_its_commit_has_finished() {
+    let mut stall = Stall::open(1);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    let disk = stall.network.devices[0].disk.create_copy();
+    stall.network.devices[0].engine.delegate_commits();
+    stall.submit_request(&request);
+    assert_eq!(stall.count_datagrams(Duration::from_secs(3), |source| source == 0), 0);
+    stall.restart_till(disk);
+    assert_eq!(stall.get_takings(), 0);
+    assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+    assert_eq!(stall.get_takings(), 100);
+}
+
+#[test]
+fn lost_answer_is_repeated_days_later_and_after_both_devices_restart() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open(staff_count);
+        let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+        stall.submit_request(&request);
+        stall.run_step();
+        stall.absent = vec![CUSTOMER];
+        stall.run_for(Duration::from_secs(60));
+        assert_eq!((stall.get_takings(), stall.outputs.len()), (100, 0));
+        assert_eq!(stall.get_visit().poll_timeout(), None, "the retries stop after the deadline");
+
+        stall.network.now += Duration::from_secs(2 * 86_400);
+        stall.restart_till(stall.network.devices[0].disk.create_copy());
+        stall.absent.clear();
+        stall.resume_request(&request);
+        assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+        assert_eq!(stall.get_takings(), 100);
+    }
+}
+
+#[test]
+fn lost_request_lapses_at_the_next_visit() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open(staff_count);
+        let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+        stall.run_for(Duration::from_secs(60));
+        stall.resume_request(&request);
+        assert!(matches!(stall.wait_for_result(), SaleResult::Rejected { reason: Rejection::Lapsed, .. }));
+        assert_eq!(stall.get_takings(), 0);
+    }
+}
+
+#[test]
+fn request_that_reaches_a_minority_later_does_not_apply_when_the_quorum_returns() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    (stall.absent, stall.sent) = (vec![CUSTOMER], Vec::new());
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(15));
+    stall.absent = vec![2, 3];
+    // Both the customer's retries and a replay of its first frames reach two voters before the deadline.
+    for index in 0..stall.sent.len() {
+        if stall.sent[index].0 == CUSTOMER {
+            stall.deliver_datagram(index);
+        }
+    }
+    stall.run_for(Duration::from_secs(60));
+    stall.absent.clear();
+    stall.run_for(Duration::from_secs(10));
+    stall.resume_request(&request);
+    assert!(matches!(stall.wait_for_result(), SaleResult::Rejected { reason: Rejection::Lapsed, .. }));
+}
+
+#[test]
+fn restored_device_that_repeats_a_purchase_learns_the_first_result() {
+    let mut stall = Stall::open(4);
+    let first = stall.complete_purchase(0, 100);
+    let second = stall.sign_request(&issue_ticket(1), 0, 0, 100);
+    stall.submit_request(&second);
+    let SaleResult::Repeated { position, rejection: None } = stall.wait_for_result() else { panic!() };
+    let (now, id) = (stall.network.now, first.terms.compute_purchase_id(&stall.code.genesis.compute_group_id()));
+    stall.start_visit().query_purchase(now, id);
+    let expected = Output::PurchaseResult { id, result: SaleResult::Applied { position, refunded: 0 } };
+    assert_eq!((stall.wait_for(|stall| stall.outputs.pop()), stall.get_takings()), (expected, 100));
+}
+
+#[test]
+fn next_visit_learns_of_a_refund() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.submit_request(&request);
+    let SaleResult::Applied { position, .. } = stall.wait_for_result() else { panic!() };
+    stall.run_for(Duration::from_secs(1));
+    let refund = Request::Refund { position, amount: Some(30), reference: String::new() };
+    stall.network.devices[0].engine.submit(stall.network.now, "refund".parse().unwrap(), refund).unwrap();
+    stall.run_for(Duration::from_secs(5));
+
+    let now = stall.network.now;
+    stall.start_visit().query_source(now, request.terms.draws[0].source);
+    let Output::SourceStatus { status, .. } = stall.wait_for(|stall| stall.outputs.pop()) else { panic!() };
+    assert_eq!((status.next_offset, status.net_drawn), (100, 70));
+    stall.resume_request(&request);
+    assert_eq!(stall.wait_for_result(), SaleResult::Applied { position, refunded: 30 });
+}
+
+#[test]
+fn former_sole_voter_cannot_answer_a_customer_that_knows_a_later_roster() {
+    for has_new_code in [false, true] {
+        let mut stall = Stall::open(1);
+        let early_disk = stall.network.devices[0].disk.create_copy();
+        stall.add_staff(3);
+        stall.complete_purchase(0, 100);
+        if has_new_code {
+            stall.print_code();
+            stall.roster = None;
+        }
+        stall.network.devices.truncate(1);
+        stall.restart_till(early_disk);
+        let request = stall.sign_request(&issue_ticket(1), 1, 0, 70);
+        stall.submit_request(&request);
+        stall.run_for(Duration::from_secs(10));
+        assert_eq!((stall.get_takings(), stall.outputs.len()), (70, 0), "has_new_code = {has_new_code}");
+    }
+}
+
+#[test]
+fn request_with_a_forged_ticket_causes_no_event() {
+    let mut stall = Stall::open(4);
+    let forged = BearerTicket::issue(Currency::default(), 5000, KeySeed([9; 32]), &SecretKey::from_seed([8; 32]));
+    let request = stall.sign_request(&forged, 0, 0, 100);
+    let get_sync_count = |stall: &Stall| stall.network.devices[0].engine.get_metrics().counters["engine_syncs"];
+    let earlier_count = get_sync_count(&stall);
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(10));
+    assert_eq!((get_sync_count(&stall), stall.outputs.len()), (earlier_count, 0));
+}
+
+#[test]
+fn replaced_ticket_is_blocked_by_its_owner_s_next_purchase() {
+    let mut stall = Stall::open(4);
+    let lost = issue_ticket(0);
+    stall.revocations = vec![TicketRevocation::sign(lost.ticket.key, &get_operator_key())];
+    stall.complete_purchase(1, 100);
+    stall.revocations.clear();
+    let request = stall.sign_request(&lost, 0, 0, 100);
+    stall.submit_request(&request);
+    assert!(matches!(stall.wait_for_result(), SaleResult::Rejected { reason: Rejection::TicketBlocked, .. }));
+}
+
+#[test]
+fn dissolved_stall_says_that_a_lost_request_is_never_ordered() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open(staff_count);
+        let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+        stall.network.devices[0]
+            .engine
+            .submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {})
+            .unwrap();
+        stall.run_for(Duration::from_secs(60));
+        stall.resume_request(&request);
+        assert_eq!(stall.wait_for_result(), SaleResult::NeverOrdered);
+        assert_eq!(stall.get_stall_state(), StallState::Dissolved);
+    }
+}
