@@ -91,6 +91,11 @@ impl std::fmt::Debug for SecretKey {
 pub trait Verifier: Send + Sync {
     /// Returns whether `signature` is `key`'s signature over `digest`.
     fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+
+    /// Returns whether [`Self::verify`] accepts every element of `batch`.
+    fn verify_batch(&self, batch: &[(PublicKey, Hash, Signature)]) -> bool {
+        batch.iter().all(|(key, digest, signature)| self.verify(key, digest, signature))
+    }
 }
 
 /// Checks each signature under the ZIP 215 rules, on which all platforms agree.
@@ -114,5 +119,39 @@ fn decompress_key(key: &PublicKey) -> Option<ed25519_zebra::VerificationKey> {
 impl Verifier for DirectVerifier {
     fn verify(&self, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
         decompress_key(key).is_some_and(|key| key.verify(&signature.0.into(), &digest.0).is_ok())
+    }
+
+    /// Under ZIP 215 the verdict equals that of single checks, so its random coefficients cannot make nodes disagree.
+    fn verify_batch(&self, batch: &[(PublicKey, Hash, Signature)]) -> bool {
+        if let [(key, digest, signature)] = batch {
+            return self.verify(key, digest, signature);
+        }
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        for (key, digest, signature) in batch {
+            verifier.queue((key.0.into(), signature.0.into(), &digest.0));
+        }
+        verifier.verify(rand::rng()).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_is_valid_exactly_if_each_signature_is() {
+        let sign = |index: u8| {
+            let (key, digest) = (SecretKey::from_seed([index % 3; 32]), Hash([index; 32]));
+            (key.get_public_key(), digest, key.sign(&digest))
+        };
+        for length in [1, 2, 9] {
+            let batch = Vec::from_iter((0..length).map(sign));
+            assert!(DirectVerifier.verify_batch(&batch));
+            for index in 0..batch.len() {
+                let mut altered = batch.clone();
+                altered[index].1.0[0] ^= 1;
+                assert!(!DirectVerifier.verify_batch(&altered), "item {index} of {length}");
+            }
+        }
     }
 }

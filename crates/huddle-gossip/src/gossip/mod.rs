@@ -290,8 +290,10 @@ impl Gossip {
         self.events.extend(self.pool.table.get_records(id).iter().find_map(|record| record.event.clone()));
     }
 
-    /// Returns the next verified event. Its parents came first, unless it arrived with whole hashes.
+    /// Returns the next verified event. Its parents came first, unless it arrived with whole hashes. The events of all
+    /// frames since the last call are verified together, so call it before anything is sent.
     pub fn poll_event(&mut self) -> Option<Arc<Event>> {
+        self.verify_staged_events();
         self.replay_unread_frames();
         self.events.pop_front()
     }

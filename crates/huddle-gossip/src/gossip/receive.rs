@@ -186,6 +186,7 @@ impl Gossip {
             if let Ok(frame) = Frame::parse(&heard.bytes, self.get_epochs()) {
                 // Coverage expands relative to what had arrived by then, so each frame keeps its own time.
                 heard.is_read = self.process_frame(heard.heard_at, heard.peer, frame).unwrap_or(true);
+                self.verify_staged_events();
             }
         }
         self.history = history;
@@ -301,6 +302,9 @@ impl Gossip {
 
     /// Handles the sections that matter only when they arrive, and not in a replay.
     fn process_request(&mut self, now: Instant, peer: PeerId, section: Section) {
+        if matches!(section, Section::Summary(_) | Section::Pull(_)) {
+            self.verify_staged_events();
+        }
         match section {
             Section::Summary(summary) => {
                 self.summary_heard_at = Some(now);
@@ -365,6 +369,15 @@ impl Gossip {
         let requested_at = now.saturating_sub(round_trip.max(self.compute_answer_delay()));
         let is_unnamed = due_at > now;
         self.responder.push_answer(Answer { requester: Some(peer), class, is_unnamed, requested_at, due_at, parts });
+    }
+
+    /// Verifies the events that the pool has staged, and those that the decoder then yields.
+    pub(super) fn verify_staged_events(&mut self) {
+        while let Some(now) = self.pool.verify_batch() {
+            self.drain_outputs(now);
+            let timing = self.get_pull_timing();
+            self.puller.update_gaps(now, &mut self.pool, &timing);
+        }
     }
 
     /// Passes events between the pool and the decoder until neither makes progress.

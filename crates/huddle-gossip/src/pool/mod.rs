@@ -1,6 +1,7 @@
 //! The event pool: verifies received events in dependency order.
 
 mod anchors;
+mod batch;
 mod forks;
 mod gaps;
 mod orphans;
@@ -22,6 +23,7 @@ pub(crate) use table::{MAX_REORDERING, Table};
 
 use crate::peers::Peers;
 use crate::wire::{CompactEvent, Detail, ExplicitEvent, ParentHint, WireError, expand_sequence};
+use batch::Batch;
 use forks::Forks;
 use gaps::Gaps;
 use orphans::{Orphan, Orphans};
@@ -61,6 +63,7 @@ pub(crate) struct Pool {
     pub gaps: Gaps,
     pub forks: Forks,
     orphans: Orphans,
+    batch: Batch,
     /// Plausible events that did not verify. They are tried again when the second side of a fork arrives.
     mismatched: VecDeque<Orphan>,
     /// The interval between one voter's events.
@@ -80,6 +83,7 @@ impl Pool {
             gaps: Gaps::default(),
             forks: Forks::default(),
             orphans: Orphans::default(),
+            batch: Batch::default(),
             mismatched: VecDeque::new(),
             period: Duration::ZERO,
             open_pull_until: Instant::default(),
@@ -89,6 +93,7 @@ impl Pool {
 
     /// Drops all events, and keeps what is known about peers.
     pub fn clear(&mut self) {
+        self.verify_batch();
         self.keep_headers(self.table.iter_records().filter_map(|(_, record)| record.get_header()).collect());
         *self = Self {
             peers: std::mem::take(&mut self.peers),
@@ -162,6 +167,9 @@ impl Pool {
         byte_count: usize,
         compact: Option<Arc<[u8]>>,
     ) {
+        if self.batch.find_hash(id).is_some() {
+            self.verify_batch();
+        }
         let is_plausible = match origin {
             Origin::Creator(peer) => self.peers.may_be_voter(now, peer, id.voter),
             Origin::Retransmission(peer) => {
@@ -199,21 +207,24 @@ impl Pool {
             self.outputs.extend(orphan.compact.clone().map(|compact| PoolOutput::Received { id, compact, origin }));
         }
         if !self.is_duplicate(&orphan) {
-            self.resolve_orphans(now, vec![orphan]);
+            self.stage_event(now, orphan);
         }
     }
 
     /// Adds an event that this node created or verified earlier.
     pub fn insert_trusted(&mut self, now: Instant, event: Arc<Event>, compact: Option<Arc<[u8]>>) {
+        self.verify_batch();
         let children = self.orphans.take_children(event.id());
         self.gaps.remove_verified(event.id(), &event.hash().0);
         self.table.insert_event(event, compact);
         self.resolve_orphans(now, children);
     }
 
+    /// Verifies the events in `ready`, from the last, and the orphans that they complete, each by itself.
     fn resolve_orphans(&mut self, now: Instant, mut ready: Vec<Orphan>) {
+        self.verify_batch();
         while let Some(orphan) = ready.pop() {
-            match orphan.event.resolve(orphan.id, &self.table, &self.forks, &self.group, &*self.verifier) {
+            match orphan.event.resolve(orphan.id, self, &*self.verifier) {
                 Ok(event) => {
                     ready.extend(self.orphans.take_children(orphan.id));
                     if orphan.event.get_detail() == Detail::Hashes {

@@ -1,7 +1,9 @@
 //! Turns a wire form into a verified event by filling in its parents' hashes.
 
-use huddle_types::{Event, EventBody, EventId, EventRef, GroupId, Hash, Signature, Verifier, VoterId};
+use huddle_types::{Event, EventBody, EventId, EventRef, Hash, Signature, Verifier, VoterId};
 
+use super::Pool;
+use super::batch::Batch;
 use super::forks::Forks;
 use super::table::{Record, Table};
 use crate::wire::{CompactEvent, CompactTimestamp, Detail, ExplicitEvent, ParentHint};
@@ -50,20 +52,15 @@ impl WireEvent {
         }
     }
 
-    pub fn resolve(
-        &self,
-        id: EventId,
-        table: &Table,
-        forks: &Forks,
-        group: &GroupId,
-        verifier: &dyn Verifier,
-    ) -> Result<Event, Unresolved> {
+    pub fn resolve(&self, id: EventId, pool: &Pool, verifier: &dyn Verifier) -> Result<Event, Unresolved> {
+        let Pool { table, forks, batch, group, .. } = pool;
         let key = table.get_chain(id.voter).and_then(|chain| chain.key).ok_or(Unresolved::Mismatch)?;
         let mut error = Unresolved::Mismatch;
         for choices in 0..MAX_GUESSES {
             let mut guess = Guess {
                 table,
                 forks,
+                batch,
                 creator: id.voter,
                 choices,
                 fork_count: 0,
@@ -98,6 +95,7 @@ fn parse_hash(parent: &ParentHint) -> Option<Hash> {
 struct Guess<'a> {
     table: &'a Table,
     forks: &'a Forks,
+    batch: &'a Batch,
     creator: VoterId,
     /// Bit `i` selects the side of the `i`-th forked parent.
     choices: u32,
@@ -107,11 +105,15 @@ struct Guess<'a> {
 }
 
 impl<'a> Guess<'a> {
+    /// Returns the parent's record, unless it is missing or staged.
     fn add_parent(&mut self, hint: ParentHint) -> Option<&'a Record> {
         let records = self.table.get_records(hint.id).iter();
         let mut sides = records.filter(|record| hint.matches_hash(&record.hash.0));
         let Some(mut record) = sides.next() else {
-            self.missing.push(hint);
+            match self.batch.find_hash(hint.id) {
+                Some(hash) => self.parents.push(EventRef { id: hint.id, hash }),
+                None => self.missing.push(hint),
+            }
             return None;
         };
         let other_side = sides.next();

@@ -45,7 +45,9 @@ impl Pool {
     }
 
     fn is_received(&self, id: EventId) -> bool {
-        !self.table.get_records(id).is_empty() || self.orphans.get(id).iter().any(|orphan| orphan.is_plausible)
+        !self.table.get_records(id).is_empty()
+            || self.batch.find_hash(id).is_some()
+            || self.orphans.get(id).iter().any(|orphan| orphan.is_plausible)
     }
 
     /// Seeks the missing events of `last.voter` up to `last`.
@@ -180,6 +182,7 @@ impl Pool {
 
     /// Drops every unverified event that came from the decoder, and seeks it again.
     pub fn discard_decoded(&mut self, now: Instant) {
+        self.verify_batch();
         self.mismatched.retain(|orphan| orphan.origin != Origin::Decoder);
         for id in self.orphans.remove_matching(|orphan| orphan.origin == Origin::Decoder) {
             self.add_gaps(now, id);

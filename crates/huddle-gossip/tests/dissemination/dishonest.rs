@@ -374,3 +374,33 @@ fn a_long_cited_chain_of_an_exposed_forker_is_fetched_at_once() {
     network.run_for(SECOND);
     assert_convergence(&mut network, 8 * SECOND);
 }
+
+#[test]
+fn an_invalid_signature_in_a_batch_withholds_only_its_event_and_the_descendants() {
+    for forged_index in [None, Some(0), Some(1), Some(2), Some(3)] {
+        let mut network = start_network(5, RadioConfig { loss: 0.0, ..RadioConfig::default() });
+        network.members.iter_mut().for_each(|member| member.is_creating = false);
+        network.run_for(SECOND);
+        // The events of members 0 to 2 are a chain, and that of member 3 cites none of them.
+        let (mut events, now) = (Vec::<Arc<Event>>::new(), network.now);
+        for index in 0..4 {
+            let member = &mut network.members[index];
+            let last_event = member.last_event.clone().unwrap();
+            let cited = events.last().filter(|_| index < 3);
+            let parents = Vec::from_iter(cited.into_iter().chain([&last_event]).map(|parent| parent.to_ref()));
+            let id = EventId { sequence: last_event.id().sequence + 1, ..last_event.id() };
+            let body = EventBody { id, parents, ..last_event.body().clone() };
+            let event = Arc::new(Event::sign(&GROUP, body, &member.key));
+            events.iter().for_each(|earlier| member.gossip.insert_stored_event(now, earlier.clone()));
+            let mut bytes = member.gossip.encode_event(&event).unwrap();
+            bytes.iter_mut().nth_back(8).into_iter().for_each(|byte| *byte ^= u8::from(forged_index == Some(index)));
+            let frame = Frame { event: Some(bytes), ..Frame::default() }.encode(member.gossip.get_epochs());
+            network.members[4].gossip.handle_frame(now, PeerId(index as u64), &frame);
+            events.push(event);
+        }
+        let is_withheld = |index| forged_index.is_some_and(|forged| index == forged || (forged..3).contains(&index));
+        let expected = Vec::from_iter((0..4).filter(|&index| !is_withheld(index)).map(|index| events[index].clone()));
+        let actual = Vec::from_iter(std::iter::from_fn(|| network.members[4].gossip.poll_event()));
+        assert_eq!(actual, expected, "forged event {forged_index:?}");
+    }
+}
