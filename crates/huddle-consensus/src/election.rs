@@ -64,17 +64,23 @@ impl Election<'_> {
         let dag = self.dag;
         let (mut committed, mut certified) = (VoterSet::default(), VoterSet::default());
         for observer in 0..dag.scope().voter_count() {
-            let is_forker = dag.forkers().contains(observer);
-            let events = dag.iter_voter(observer).filter(|&id| self.rounds.can_commit(dag, id));
-            // Any other voter's events are one chain in order, whose first commitment is also the first to be certified.
-            let commitments = events
-                .filter_map(|id| Some((id, if is_forker { self.find_vote(id) } else { self.find_own_outcome(id) }?)))
-                .take(if is_forker { usize::MAX } else { 1 });
-            for (commitment, _) in commitments.filter(|&(_, vote)| vote == outcome) {
+            let mut record_commitment = |id| {
                 committed.insert(observer);
-                if dag.is_certified(commitment) {
+                if dag.is_certified(id) {
                     certified.insert(observer);
                 }
+            };
+            let mut events = dag.iter_voter(observer);
+            if dag.forkers().contains(observer) {
+                let is_commitment =
+                    |&id: &VertexId| self.rounds.can_commit(dag, id) && self.find_vote(id) == Some(outcome);
+                events.filter(is_commitment).for_each(record_commitment);
+            // Any other voter's events are one chain in order, whose first commitment is also the first to be certified.
+            } else if let Some((id, vote)) = events.find_map(|id| Some((id, self.find_own_outcome(id)?)))
+                && vote == outcome
+                && self.rounds.can_commit(dag, id)
+            {
+                record_commitment(id);
             }
             if observer + 1 - committed.len() > dag.scope().voter_count() - dag.scope().quorum {
                 return None;
@@ -91,12 +97,18 @@ impl Election<'_> {
     }
 
     /// Finds the outcome that `id` fixes unless an earlier self-ancestor has fixed one.
+    #[inline]
     fn find_own_outcome(&self, id: VertexId) -> Option<Outcome> {
         Some(self.find_seen_candidate(id)).filter(|seen| seen.is_some() || self.has_passed(id))
     }
 
     fn find_seen_candidate(&self, observer: VertexId) -> Option<VertexId> {
-        self.rounds.find_witness(self.dag, self.dag.get_latest_seen(observer, self.voter)?, 0)
+        let latest_seen = self.dag.get_latest_seen(observer, self.voter)?;
+        // Without a fork, the voter's only candidate is its first event.
+        match self.dag.forkers().contains(self.voter) {
+            true => self.rounds.find_witness(self.dag, latest_seen, 0),
+            false => Some(VertexId { position: 1, ..latest_seen }),
+        }
     }
 
     /// Returns whether `id` shows that the next slot's voter has reached so many voters that this slot is overdue.

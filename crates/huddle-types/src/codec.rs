@@ -18,7 +18,37 @@ pub enum DecodeError {
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // The initial capacity saves four reallocations of a typical value.
-    postcard::to_extend(value, Vec::with_capacity(128)).expect("every sequence has a known length")
+    let mut output = Vec::with_capacity(128);
+    append_encoding(&mut output, value);
+    output
+}
+
+/// Appends the canonical encoding of `value` to `output`.
+pub fn append_encoding<T: Serialize + ?Sized>(output: &mut Vec<u8>, value: &T) {
+    postcard::serialize_with_flavor(value, Appender(output)).expect("every sequence has a known length")
+}
+
+/// Unlike postcard's own flavors, this borrows its buffer, and copies slices whole.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the length of `encode(value)` without allocating.

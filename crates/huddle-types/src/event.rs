@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     GroupId, Hash, MAX_VOTERS, Payload, PublicKey, SecretKey, Sequence, Signature, TimestampMs, Verifier, VoterId,
+    codec,
 };
+
+const BODY_DOMAIN: &str = "huddle/event-body";
 
 /// Names an event, uniquely unless its voter forked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,9 +62,21 @@ impl EventBody {
         self.parents.iter().find(|parent| parent.id.voter == self.id.voter)
     }
 
+    /// Equals [`Hash::compute`] of the body, but copies each parent's hash whole, where serde copies it byte by byte.
+    fn compute_hash(&self) -> Hash {
+        let Self { id, timestamp_ms, coin, parents, payload } = self;
+        let mut bytes = Vec::with_capacity(size_of_val(&parents[..]) + 256);
+        codec::append_encoding(&mut bytes, &(BODY_DOMAIN, id, timestamp_ms, coin, parents.len()));
+        for EventRef { id, hash } in parents {
+            codec::append_encoding(&mut bytes, id);
+            bytes.extend_from_slice(&hash.0);
+        }
+        codec::append_encoding(&mut bytes, payload);
+        Hash(blake3::hash(&bytes).into())
+    }
+
     fn compute_header(&self) -> EventHeader {
-        let body_hash = Hash::compute("huddle/event-body", self);
-        EventHeader { id: self.id, spent_total: self.payload.get_spent_total(), body_hash }
+        EventHeader { id: self.id, spent_total: self.payload.get_spent_total(), body_hash: self.compute_hash() }
     }
 }
 
@@ -198,5 +213,27 @@ impl ForkProof {
         first.header.id == second.header.id
             && first.header != second.header
             && self.headers.iter().all(|signed| signed.verify(&self.group, &self.key, verifier))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn body_hash_covers_the_canonical_encoding(
+            (voter, sequence, timestamp_ms, coin) in any::<(u32, u32, u64, bool)>(),
+            parents in vec(any::<(u32, u32, [u8; 32])>(), 0..200),
+        ) {
+            let create_id = |voter, sequence| EventId { voter: VoterId(voter), sequence };
+            let parents = parents.into_iter().map(|(voter, sequence, hash)| EventRef { id: create_id(voter, sequence), hash: Hash(hash) });
+            let id = create_id(voter, sequence);
+            let body = EventBody { id, timestamp_ms, coin, parents: parents.collect(), payload: Payload::default() };
+            prop_assert_eq!(body.compute_hash(), Hash::compute(BODY_DOMAIN, &body));
+        }
     }
 }

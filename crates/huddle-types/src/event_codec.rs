@@ -23,7 +23,7 @@ impl EventCodec {
     /// Appends the next event of the stream to `output`.
     pub fn encode_event(&mut self, event: &Event, output: &mut Vec<u8>) {
         let EventBody { id, timestamp_ms, coin, parents, payload } = event.body();
-        output.extend(codec::encode(&(id, timestamp_ms, coin, payload, parents.len())));
+        codec::append_encoding(output, &(id, timestamp_ms, coin, payload, parents.len()));
         output.extend_from_slice(&event.signed_header().signature.0);
         let mut next_row = 0;
         for parent in parents {
@@ -31,7 +31,7 @@ impl EventCodec {
                 output.push(tag);
                 next_row += usize::from(tag) / SLOT_COUNT + 1;
             } else {
-                output.extend(codec::encode(&(EXPLICIT_TAG, parent)));
+                codec::append_encoding(output, &(EXPLICIT_TAG, parent));
                 next_row = self.insert_reference(parent) + 1;
             }
         }

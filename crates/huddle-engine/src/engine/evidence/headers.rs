@@ -161,8 +161,7 @@ impl Engine {
 
     /// Keeps the proof if `signed` is authentic and conflicts with a held header. Returns whether one has its id.
     fn compare_header(&mut self, signed: SignedHeader) -> bool {
-        let last = self.evidence.headers.history.find_last_header(signed.header.id);
-        let Some((held, key)) = last.filter(|(held, _)| held.header.id == signed.header.id) else { return false };
+        let Some((held, key)) = self.evidence.headers.history.find_header(signed.header.id) else { return false };
         let proof = ForkProof::new(*self.ledger.group(), key, [held, signed]);
         if !self.evidence.proofs.contains_key(&key) && proof.verify(&*self.verifier) {
             self.record_fork_proof(proof);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use huddle_store::{Direction, Result, Store, Table};
-use huddle_types::{EventId, PublicKey, SignedHeader, VoterId};
+use huddle_types::{EventId, Frontier, PublicKey, SignedHeader, VoterId};
 use serde::{Deserialize, Serialize};
 
 /// By [`Batch::serial`].
@@ -35,12 +35,23 @@ struct Batch {
 #[derive(Default)]
 pub(super) struct HeaderHistory {
     batches: VecDeque<Batch>,
+    /// No header of a voter in `batches` is above its sequence here.
+    last_sequences: Frontier,
+}
+
+fn raise_sequence(last_sequences: &mut Frontier, id: EventId) {
+    let last_sequence = last_sequences.entry(id.voter).or_default();
+    *last_sequence = id.sequence.max(*last_sequence);
 }
 
 impl HeaderHistory {
     pub fn load(store: &Store) -> Result<Self> {
         let rows = store.read_rows(&BATCHES, .., Direction::Ascending, usize::MAX)?;
-        Ok(Self { batches: rows.into_iter().map(|(_, batch)| batch).collect() })
+        let mut history = Self { batches: rows.into_iter().map(|(_, batch)| batch).collect(), ..Self::default() };
+        for signed in history.batches.iter().flat_map(|batch| &batch.headers) {
+            raise_sequence(&mut history.last_sequences, signed.header.id);
+        }
+        Ok(history)
     }
 
     pub fn save_changes(&mut self, store: &mut Store) {
@@ -59,10 +70,17 @@ impl HeaderHistory {
             }
             self.batches.push_back(batch);
         }
+        self.last_sequences.retain(|voter, _| self.batches.iter().any(|batch| batch.keys.contains_key(voter)));
     }
 
     pub fn delete_batches(&mut self, store: &mut Store) {
         self.batches.drain(..).for_each(|batch| store.delete_row(&BATCHES, &batch.serial));
+    }
+
+    /// Returns the header with `id`, and its voter's key. For a new event this searches no batch.
+    pub fn find_header(&self, id: EventId) -> Option<(SignedHeader, PublicKey)> {
+        self.last_sequences.get(&id.voter).filter(|&&last_sequence| id.sequence <= last_sequence)?;
+        self.find_last_header(id).filter(|(held, _)| held.header.id == id)
     }
 
     /// Returns the last header of `id.voter` up to `id.sequence`, and that voter's key.
@@ -85,6 +103,7 @@ impl HeaderHistory {
         batch.headers.insert(index, signed);
         batch.keys.insert(signed.header.id.voter, key);
         batch.is_dirty = true;
+        raise_sequence(&mut self.last_sequences, signed.header.id);
     }
 
     /// Pins the last headers, because this node has lost contact since.
