@@ -41,6 +41,8 @@ struct Shared {
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
     commit_worker: Box<dyn Worker>,
+    /// Syncs the rollback counter while `commit_worker` syncs the store.
+    counter_worker: Box<dyn Worker>,
     /// The number of running calls of [`Group::reclaim_space`].
     reclamation_count: AtomicUsize,
 }
@@ -86,6 +88,7 @@ impl Group {
     pub(crate) fn new(id: GroupId, context: Arc<Context>) -> Self {
         let (known_suspend, changes, own_changes, reclamation_count) = Default::default();
         let commit_worker = context.environment.create_worker("huddle-commit");
+        let counter_worker = context.environment.create_worker("huddle-counter");
         let engine = Mutex::new(Err("it is starting".to_owned()));
         Self(Arc::new(Shared {
             id,
@@ -95,6 +98,7 @@ impl Group {
             changes,
             own_changes,
             commit_worker,
+            counter_worker,
             reclamation_count,
         }))
     }
@@ -406,6 +410,11 @@ impl Group {
             context.environment.schedule_deadline(deadline);
         }
         let Some(commit) = engine.poll_commit() else { return };
+        if let Some(part) = commit.get_concurrent_part() {
+            // The commit reads its result, and runs it if this worker has not.
+            let _ =
+                self.0.counter_worker.submit_job(Box::new(move || _ = catch_unwind(AssertUnwindSafe(|| part.run()))));
+        }
         let group = self.clone();
         let result = self.0.commit_worker.submit_job(Box::new(move || {
             // The engine reads the result from its store, also after a panic. A stopped group needs none.

@@ -21,15 +21,13 @@ pub const MAX_COUNTER_BYTES: usize = SLOT_BYTES - 64;
 pub enum CounterOrder {
     /// Once the commit is durable.
     AfterStore,
-    /// At the same time, so that both syncs take as long as one. A crash can leave either of them undone. If the store's
+    /// At any time, as [`Commit::get_concurrent_part`]. A crash can leave either of them undone. If the store's
     /// commit fails with [`StoreError::DiskFull`], the value is erased, which leaves the previous one.
     Concurrent,
 }
 
 pub(crate) struct Counter {
     disk: Arc<dyn StorageBackend>,
-    /// Whether a sync of `disk` waits for a device.
-    is_blocking: bool,
     /// The number of durable writes.
     write_count: u64,
     /// The value at opening.
@@ -49,7 +47,7 @@ fn decode_slot(mut slot: &[u8]) -> Option<(u64, Vec<u8>)> {
 }
 
 impl Counter {
-    pub fn open(disk: Arc<dyn StorageBackend>, is_blocking: bool) -> Result<Self> {
+    pub fn open(disk: Arc<dyn StorageBackend>) -> Result<Self> {
         let mut slots = vec![0; 2 * SLOT_BYTES];
         read_padded(&*disk, disk.len()?, 0, &mut slots)?;
         // A kill or a failed sync may have left the value in the page cache only. In a new file this allocates the space,
@@ -58,19 +56,18 @@ impl Counter {
         sync_disk(&*disk)?;
         let (write_count, initial_value) = slots.chunks(SLOT_BYTES).filter_map(decode_slot).max().unzip();
         let write_count = write_count.unwrap_or(0);
-        Ok(Self { disk, is_blocking, write_count, initial_value, unwritten: None, running: None })
+        Ok(Self { disk, write_count, initial_value, unwritten: None, running: None })
     }
 
     /// Returns a counter with the durable value of this one.
     pub fn reopen_disk(&self) -> Result<Self> {
-        Self::open(self.disk.clone(), self.is_blocking)
+        Self::open(self.disk.clone())
     }
 
     /// Returns `store_commit` together with the write of the unwritten value.
     pub fn join_commit(&mut self, store_commit: Option<Commit>) -> Option<Commit> {
         let Some((value, order)) = &self.unwritten else { return store_commit };
-        let (disk, order, is_blocking, write_count) =
-            (self.disk.clone(), *order, self.is_blocking, self.write_count + 1);
+        let (disk, order, write_count) = (self.disk.clone(), *order, self.write_count + 1);
         let slot = codec::encode(&(compute_checksum(write_count, value), write_count, Bytes::new(value)));
         let write_slot = move |bytes: &[u8]| {
             let result = disk.write(write_count % 2 * SLOT_BYTES as u64, bytes).and_then(|()| disk.sync_data());
@@ -79,27 +76,25 @@ impl Counter {
             result.map_err(|error| StoreError::Io(format!("cannot write the rollback counter: {error}")))
         };
         let write_store = move || store_commit.map_or(Ok(()), |commit| commit.run());
-        self.running = Some(Commit::new(move || {
-            let write_counter = || write_slot(&slot);
-            let result = match order {
-                CounterOrder::AfterStore => write_store().and_then(|()| write_counter()),
-                // An observer sees only its own thread's syncs, and must see both orders.
-                CounterOrder::Concurrent if has_sync_observer() && write_count % 2 == 0 => {
-                    let counter_result = write_counter();
-                    write_store().and(counter_result)
-                }
-                CounterOrder::Concurrent if is_blocking && !has_sync_observer() => std::thread::scope(|scope| {
-                    let counter_thread = std::thread::Builder::new().spawn_scoped(scope, write_counter)?;
-                    write_store().and(counter_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-                }),
-                CounterOrder::Concurrent => write_store().and(write_counter()),
-            };
-            if order == CounterOrder::Concurrent && result == Err(StoreError::DiskFull) {
+        let (zeros, erase_slot) = (vec![0; slot.len()], write_slot.clone());
+        let counter_write = Commit::new(move || write_slot(&slot));
+        let concurrent_part = (order == CounterOrder::Concurrent).then(|| counter_write.clone());
+        let commit = Commit::new(move || {
+            if order == CounterOrder::AfterStore {
+                return write_store().and_then(|()| counter_write.run());
+            }
+            // An observer sees only its own thread's syncs, and must see both orders.
+            if has_sync_observer() && write_count % 2 == 0 {
+                let _ = counter_write.run();
+            }
+            let result = write_store().and(counter_write.run());
+            if result == Err(StoreError::DiskFull) {
                 // If this fails too, the counter holds either value, as after a crash.
-                let _ = write_slot(&vec![0; slot.len()]);
+                let _ = erase_slot(&zeros);
             }
             result
-        }));
+        });
+        self.running = Some(commit.with_concurrent_part(concurrent_part));
         self.running.clone()
     }
 

@@ -107,13 +107,13 @@ impl Store {
     /// Adds the rollback counter at `path`, which is locked, and created if necessary. Keep it out of the store's
     /// backups. Without a counter, the engine treats the store as a restored one each time it is opened.
     pub fn with_counter_file(mut self, path: &Path) -> Result<Self> {
-        self.counter = Some(Counter::open(open_locked_file(path)?, true)?);
+        self.counter = Some(Counter::open(open_locked_file(path)?)?);
         Ok(self)
     }
 
     /// Like [`Self::with_counter_file`], with the counter on `disk`.
     pub fn with_counter_disk(mut self, disk: &MemoryDisk) -> Result<Self> {
-        self.counter = Some(Counter::open(disk.open_connection(), false)?);
+        self.counter = Some(Counter::open(disk.open_connection())?);
         Ok(self)
     }
 
