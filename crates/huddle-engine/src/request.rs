@@ -173,6 +173,8 @@ pub enum Request {
 impl Request {
     /// After how many seconds a payment from a ticket lapses, unless it says otherwise.
     pub const DEFAULT_PURCHASE_TIMEOUT_S: u32 = 60;
+    /// The shortest timeout of a purchase, which leaves time to reach the voters and to order it.
+    pub const MIN_PURCHASE_TIMEOUT_S: u32 = 5;
 
     /// Returns the keys of the accounts that the request names.
     pub(crate) fn list_account_keys(&self) -> Vec<PublicKey> {

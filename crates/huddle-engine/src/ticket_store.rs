@@ -44,7 +44,21 @@ struct GroupUse {
     returned: Amount,
 }
 
+/// Stands for all the stalls that the device has paid without an account. Their requests are stored one by one, so a
+/// ticket's usage does not grow with their number.
+const VISITED_STALLS: GroupId = GroupId([0; 32]);
+
 impl TicketUsage {
+    /// Makes `amount` spendable again, which a stall's receipt proves to be refused or refunded.
+    pub fn add_sale_return(&mut self, amount: Amount) {
+        self.groups.entry(VISITED_STALLS).or_default().returned += amount;
+    }
+
+    /// Returns the sum of [`Self::add_sale_return`].
+    pub fn sum_sale_returns(&self) -> Amount {
+        self.groups.get(&VISITED_STALLS).map_or(0, |used| used.returned)
+    }
+
     /// Counts the offsets below `end` as spent, in groups that are not known.
     pub fn advance_signed_end(&mut self, end: Amount) {
         self.signed_end = self.signed_end.max(end);

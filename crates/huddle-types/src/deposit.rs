@@ -88,6 +88,17 @@ impl TopUp {
         Self { group, deposit: Deposit { payee, amount, signed_total }, currency: None }
     }
 
+    /// Fails with advice if the top-up was issued in another currency than `expected`.
+    pub fn check_currency(&self, expected: &Currency) -> Result<(), String> {
+        if self.currency.as_deref().is_none_or(|currency| currency == expected) {
+            return Ok(());
+        }
+        let (code, digit_count) = (expected.code(), expected.minor_digits());
+        Err(format!(
+            "it is for another currency; the operator must issue it with --currency {code} --decimal-places {digit_count}"
+        ))
+    }
+
     /// Makes a node refuse this top-up in a group with another `currency`.
     pub fn with_currency(self, currency: Currency) -> Self {
         Self { currency: Some(Box::new(currency)), ..self }

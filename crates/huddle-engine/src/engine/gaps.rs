@@ -12,10 +12,7 @@ impl Engine {
     /// Returns the positions from the cursor of `query` to the next of `gaps`, or to the end of the reported log. Fails
     /// if the first of them lies in a gap.
     pub(super) fn select_positions(&self, query: PageQuery, gaps: &[Range<Position>]) -> Result<Range<Position>> {
-        if !(1..=PageQuery::MAX_LIMIT).contains(&query.limit) {
-            let reason = format!("expected 1 to {}, got {}", PageQuery::MAX_LIMIT, query.limit);
-            return Err(Error::for_parameter("limit")(reason));
-        }
+        query.check_limit()?;
         let length = self.report.head.length;
         let cursor = query.cursor.min(length);
         let first = if query.is_descending { cursor.checked_sub(1) } else { Some(cursor) };

@@ -49,6 +49,7 @@ impl Engine {
             stall: crate::StallView::from_genesis(self.ledger.genesis()),
             phase: self.get_phase(),
             is_customer: self.is_customer(),
+            is_visit: false,
             fault: self.fault.clone(),
             is_current: self.is_current() && !self.is_refresh_unattested(),
             epoch: roster.epoch.into(),

@@ -13,9 +13,6 @@ use super::Engine;
 use crate::outbox::Intent;
 use crate::{Error, Participant, Request, Result, SubmissionView};
 
-/// Leaves time to reach the voters and to order the purchase.
-const MIN_PURCHASE_TIMEOUT_S: u32 = 5;
-
 /// Why a request has no operation yet.
 pub(super) enum Unprepared {
     /// These accounts must be revived first.
@@ -92,9 +89,9 @@ impl Engine {
     pub(super) fn validate_request(&self, request: &Request) -> Result<()> {
         match request {
             Request::Purchase { timeout_s: Some(timeout_s), .. }
-                if !(MIN_PURCHASE_TIMEOUT_S..=PurchaseTerms::MAX_TIMEOUT_S).contains(timeout_s) =>
+                if !(Request::MIN_PURCHASE_TIMEOUT_S..=PurchaseTerms::MAX_TIMEOUT_S).contains(timeout_s) =>
             {
-                let range = format!("{MIN_PURCHASE_TIMEOUT_S} to {}", PurchaseTerms::MAX_TIMEOUT_S);
+                let range = format!("{} to {}", Request::MIN_PURCHASE_TIMEOUT_S, PurchaseTerms::MAX_TIMEOUT_S);
                 Err(Error::for_parameter("timeout_s")(format!("expected {range} seconds, got {timeout_s}")))
             }
             Request::Purchase { ticket: Some(key), .. }
@@ -131,21 +128,13 @@ impl Engine {
                 Err(Error::PermissionDenied { role: "issuer" })
             }
             Request::Deposit { amount, .. } => check_amount(*amount),
-            Request::TopUp { top_up: TopUp { currency: Some(currency), .. } }
-                if **currency != self.ledger.genesis().currency =>
-            {
-                let expected = &self.ledger.genesis().currency;
-                Err(Error::for_parameter("top_up")(format!(
-                    "it is for another currency; the operator must issue it with --currency {} --decimal-places {}",
-                    expected.code(),
-                    expected.minor_digits()
-                )))
-            }
             Request::TopUp { top_up } if top_up.group != *self.ledger.group() => {
                 Err(Error::for_parameter("top_up")("it was issued for another group; redeem it there"))
             }
+            Request::TopUp { top_up } => {
+                top_up.check_currency(&self.ledger.genesis().currency).map_err(Error::for_parameter("top_up"))
+            }
             Request::AppointHost { .. }
-            | Request::TopUp { .. }
             | Request::PayRequest { .. }
             | Request::CancelRequest { .. }
             | Request::Dissolve {} => Ok(()),

@@ -162,6 +162,14 @@ pub struct PageQuery {
 impl PageQuery {
     /// The largest `limit`.
     pub const MAX_LIMIT: usize = 1000;
+
+    /// Fails unless `limit` is in its range.
+    pub fn check_limit(&self) -> crate::Result<()> {
+        if (1..=Self::MAX_LIMIT).contains(&self.limit) {
+            return Ok(());
+        }
+        Err(crate::Error::for_parameter("limit")(format!("expected 1 to {}, got {}", Self::MAX_LIMIT, self.limit)))
+    }
 }
 
 /// A commitment to a prefix of the log.

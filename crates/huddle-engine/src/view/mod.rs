@@ -2,11 +2,13 @@
 
 mod entry;
 mod money;
+mod purchase;
 mod stall;
 mod status;
 
 pub use entry::*;
 pub use money::*;
+pub use purchase::*;
 pub use stall::*;
 pub use status::*;
 

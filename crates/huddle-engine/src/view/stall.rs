@@ -1,6 +1,8 @@
 //! Stalls, and the codes that their customers scan.
 
-use huddle_types::{Genesis, GroupId, Invite, PaymentCode, Position, PublicKey};
+use huddle_types::{
+    CustomerCode, DirectVerifier, Genesis, GroupId, Invite, PaymentCode, Position, Price, PublicKey, TextFormError,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, GroupSettings, Result};
@@ -112,17 +114,86 @@ pub(crate) fn check_invite(invite: &Invite) -> Result<()> {
     Ok(())
 }
 
-/// Returns the stall and the memo for a payment of `amount` with the stall's code or price code `text`. With a price
-/// code, `amount` must be its price and `reference` must be empty.
-pub fn resolve_payment_code(text: &str, amount: u64, reference: String) -> Result<(Invite, String)> {
-    let PaymentCode { invite, price } = parse_payment_code(text)?;
-    match price {
-        None => Ok((invite, reference)),
-        Some(price) if price.amount != amount => {
-            let expected = invite.genesis.currency.format_money(price.amount);
-            Err(Error::for_parameter("amount")(format!("the price code asks for {expected}")))
+/// A verified invite, stall's code or price code.
+#[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a call holds one value")]
+pub enum ScannedCode {
+    /// `huddle-stall:...`. Its holder pays without joining the group.
+    Customer(CustomerCode),
+    /// `huddle-invite:...` or `huddle-price:...`. Its holder joins the group.
+    Member(PaymentCode),
+}
+
+impl ScannedCode {
+    /// Parses the one code in `text`, and verifies its vendor's signatures.
+    pub fn parse(text: &str) -> Result<Self> {
+        match text.parse::<CustomerCode>() {
+            Ok(code) => check_customer_code(&code).map(|()| Self::Customer(code)),
+            Err(TextFormError::Prefix(_)) => parse_payment_code(text).map(Self::Member),
+            Err(error) => Err(Error::InvalidInvite(error.to_string())),
         }
-        Some(_) if !reference.is_empty() => Err(Error::for_parameter("reference")("a price code sets its own")),
-        Some(price) => Ok((invite, price.reference.to_string())),
     }
+
+    /// Returns the parameters of the group.
+    pub fn get_genesis(&self) -> &Genesis {
+        match self {
+            Self::Customer(code) => &code.stall.genesis,
+            Self::Member(code) => &code.invite.genesis,
+        }
+    }
+
+    /// Returns the order that a price code asks to pay.
+    pub fn get_price(&self) -> Option<&Price> {
+        let (Self::Customer(CustomerCode { price, .. }) | Self::Member(PaymentCode { price, .. })) = self;
+        price.as_ref()
+    }
+
+    /// Returns the memo for a payment of `amount`. With a price code, `amount` must be its price and `reference` must be empty.
+    pub fn resolve_reference(&self, amount: u64, reference: String) -> Result<String> {
+        match self.get_price() {
+            None => Ok(reference),
+            Some(price) if price.amount != amount => {
+                let expected = self.get_genesis().currency.format_money(price.amount);
+                Err(Error::for_parameter("amount")(format!("the price code asks for {expected}")))
+            }
+            Some(_) if !reference.is_empty() => Err(Error::for_parameter("reference")("a price code sets its own")),
+            Some(price) => Ok(price.reference.to_string()),
+        }
+    }
+}
+
+impl From<CustomerCode> for ScannedCode {
+    fn from(code: CustomerCode) -> Self {
+        Self::Customer(code)
+    }
+}
+
+impl From<Invite> for ScannedCode {
+    fn from(invite: Invite) -> Self {
+        Self::Member(PaymentCode { invite, price: None })
+    }
+}
+
+impl std::fmt::Display for ScannedCode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Customer(code) => code.fmt(formatter),
+            Self::Member(code) => code.fmt(formatter),
+        }
+    }
+}
+
+/// Refuses a `code` whose stall is invalid or not signed by its vendor.
+pub fn check_customer_code(code: &CustomerCode) -> Result<()> {
+    if code.stall.verify(&DirectVerifier) {
+        return Ok(());
+    }
+    Err(Error::InvalidInvite("its vendor did not sign it; scan the code on the vendor's device".to_owned()))
+}
+
+/// Returns the stall and the memo for a payment of `amount` with the invite or price code `text` of a group that its payers
+/// join. See [`ScannedCode::resolve_reference`].
+pub fn resolve_payment_code(text: &str, amount: u64, reference: String) -> Result<(Invite, String)> {
+    let code = parse_payment_code(text)?;
+    Ok((code.invite.clone(), ScannedCode::Member(code).resolve_reference(amount, reference)?))
 }

@@ -99,6 +99,10 @@ pub struct Status {
     pub phase: Phase,
     /// Whether this node joined, or is joining, with a ticket that gives it no vote.
     pub is_customer: bool,
+    /// Whether it is a customer that holds no ledger of the stall. It knows only its own purchases, and `log_head.length`
+    /// follows the last of those.
+    #[serde(default)]
+    pub is_visit: bool,
     /// Set when `phase` is `halted`.
     pub fault: Option<Fault>,
     /// Whether the node has caught up. While false, queries answer from a correct but possibly old prefix.
