@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_customer::{Output, StallState, TrustedRoster, Visit, VisitConfig};
-use huddle_engine::{Config, Engine, NewGroup, Request};
+use huddle_engine::{Config, Engine, NewGroup, Phase, Request};
 use huddle_store::MemoryDisk;
 use huddle_types::{
     BearerTicket, Currency, Destination, DirectVerifier, Hash, KeySeed, Medium, PeerId, PurchaseTag, Rejection,
@@ -468,4 +468,56 @@ fn dissolved_stall_says_that_a_lost_request_is_never_ordered() {
         assert_eq!(stall.wait_for_result(), SaleResult::NeverOrdered);
         assert_eq!(stall.get_stall_state(), StallState::Dissolved);
     }
+}
+
+#[test]
+fn old_codes_and_stored_rosters_lead_to_the_present_roster() {
+    let mut stall = Stall::open(1);
+    let mut starts = vec![(stall.code.clone(), None)];
+    for (ticket_index, added_count) in [(0, 3), (1, 1), (2, 2)] {
+        stall.add_staff(added_count);
+        stall.complete_purchase(ticket_index, 100);
+        starts.push((stall.code.clone(), stall.roster.clone()));
+        stall.print_code();
+        starts.push((stall.code.clone(), None));
+    }
+    for index in [0, 1, 2] {
+        stall.network.devices[index].engine.sleep(stall.network.now).unwrap();
+        stall.run_for(Duration::from_secs(10));
+        assert_eq!(stall.network.devices[index].engine.get_phase(), Phase::Asleep);
+    }
+    let mut expected = stall.network.devices[6].engine.get_status(stall.network.now).voters;
+    expected.sort();
+    for (ticket_index, start) in (3..).zip(starts) {
+        (stall.code, stall.roster) = start;
+        stall.complete_purchase(ticket_index, 100);
+        assert_eq!(stall.roster.as_ref().unwrap().get_voters().as_slice(), expected);
+    }
+}
+
+#[test]
+fn sale_that_an_outage_delays_beyond_its_deadline_is_late() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.absent = vec![2, 3];
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(90));
+    stall.absent.clear();
+    assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+    assert_eq!(stall.network.devices[0].engine.list_late_sales().unwrap().len(), 1);
+}
+
+#[test]
+fn sole_till_sends_two_datagrams_per_purchase_and_none_when_idle() {
+    let mut stall = Stall::open(1);
+    stall.complete_purchase(0, 100);
+    stall.run_for(Duration::from_secs(120));
+    assert_eq!(Vec::from_iter(stall.sent.iter().map(|(source, _)| *source)), [CUSTOMER, 0, CUSTOMER, 0]);
+    assert!(stall.network.devices[0].engine.get_status(stall.network.now).holds_only_copy);
+
+    stall.add_staff(1);
+    stall.complete_purchase(1, 100);
+    stall.run_for(Duration::from_secs(5));
+    assert!(!stall.network.devices[0].engine.get_status(stall.network.now).holds_only_copy);
+    assert_eq!(stall.network.devices[1].engine.get_log_head(), stall.network.devices[0].engine.get_log_head());
 }
