@@ -108,6 +108,10 @@ impl Ledger {
         if self.is_promotion(&self.state.accounts[&id], credential) {
             self.consume_credential(id, credential.get_key());
         }
+        // A leaver's vote counts until the roster removes it, which a quick return prevents.
+        if self.genesis.is_v5() && !self.state.accounts[&id].is_open() {
+            self.state.dissolve_votes.remove(&id);
+        }
         self.state.get_account_mut(id).status = AccountStatus::Open;
         if !join.name.as_str().is_empty() {
             self.set_account_name(id, &join.name);

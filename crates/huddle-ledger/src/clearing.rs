@@ -30,11 +30,11 @@ pub struct ClearedAccount {
 
 /// A debt between two members.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct Payment {
+pub struct Payment<P = AccountId> {
     /// The account with a negative balance.
-    pub payer: AccountId,
+    pub payer: P,
     /// The account with a positive balance.
-    pub payee: AccountId,
+    pub payee: P,
     /// The amount to pay outside the ledger.
     pub amount: Amount,
 }
@@ -98,16 +98,17 @@ fn allocate_funds(accounts: &[&Account], unproven_balances: &BTreeMap<AccountId,
 
 /// Clears `claims`, which sum to zero. It pairs equal debts and claims, then repeatedly
 /// the largest with the largest. The shortest list is NP-hard to find.
-fn plan_payments(claims: &[(AccountId, i128)]) -> Vec<Payment> {
+pub(crate) fn plan_payments<P: Copy + Ord>(claims: &[(P, i128)]) -> Vec<Payment<P>> {
+    let saturate = |amount: i128| Amount::try_from(amount).unwrap_or(Amount::MAX);
     let iter_claims = || claims.iter().copied();
-    let mut creditors_by_claim: BTreeMap<i128, Vec<AccountId>> = BTreeMap::new();
+    let mut creditors_by_claim: BTreeMap<i128, Vec<P>> = BTreeMap::new();
     for (account, claim) in iter_claims().filter(|&(_, claim)| claim > 0) {
         creditors_by_claim.entry(claim).or_default().push(account);
     }
     let (mut payments, mut debts) = (Vec::new(), BinaryHeap::new());
     for (payer, claim) in iter_claims().filter(|&(_, claim)| claim < 0) {
         match creditors_by_claim.get_mut(&-claim).and_then(Vec::pop) {
-            Some(payee) => payments.push(Payment { payer, payee, amount: -claim as Amount }),
+            Some(payee) => payments.push(Payment { payer, payee, amount: saturate(-claim) }),
             None => debts.push((-claim, Reverse(payer))),
         }
     }
@@ -116,7 +117,7 @@ fn plan_payments(claims: &[(AccountId, i128)]) -> Vec<Payment> {
         .collect();
     while let (Some((debt, payer)), Some((claim, payee))) = (debts.pop(), claims.pop()) {
         let amount = debt.min(claim);
-        payments.push(Payment { payer: payer.0, payee: payee.0, amount: amount as Amount });
+        payments.push(Payment { payer: payer.0, payee: payee.0, amount: saturate(amount) });
         debts.extend((debt > amount).then_some((debt - amount, payer)));
         claims.extend((claim > amount).then_some((claim - amount, payee)));
     }

@@ -168,23 +168,36 @@ impl Ledger {
             if self.state.is_dissolved {
                 return;
             }
-            let Account { key, next_nonce, spent_total, .. } = &self.state.accounts[&sender];
-            let spent_total = spent_total.saturating_add(operation.get_debit());
-            let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
-            let result = match self.check_operation(sender, operation) {
-                // `LogRecord::get_involved_accounts` relies on these taking precedence.
-                result @ Err(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment) => result,
-                result => (entries.iter_conditions(*next_nonce).try_for_each(|each| self.check_condition(key, each)))
-                    .and(result)
-                    .and(ensure(is_authorized, Rejection::SpentTotalExceeded)),
-            };
-            self.append_entry(sender, tag, operation.clone(), result.err());
-            if result.is_ok() {
-                self.apply_operation(sender, operation, evidence);
-            } else {
-                self.void_draws(sender, operation.get_draws());
-            }
+            self.execute_entry(sender, tag, operation, entries, evidence);
         }
+    }
+
+    /// Executes `operation`, which is the next entry of `sender` and is one of `entries`.
+    pub(crate) fn execute_entry(
+        &mut self,
+        sender: AccountId,
+        tag: EntryTag,
+        operation: &Operation,
+        entries: &Entries,
+        evidence: &DebitEvidence,
+    ) {
+        let Account { key, next_nonce, spent_total, .. } = &self.state.accounts[&sender];
+        let spent_total = spent_total.saturating_add(operation.get_debit());
+        let is_authorized = operation.get_debit() == 0 || spent_total <= evidence.get_spent_total();
+        let result = match self.check_operation(sender, operation) {
+            // `LogRecord::get_involved_accounts` relies on these taking precedence.
+            result @ Err(Rejection::UnknownAccount | Rejection::AccountArchived | Rejection::SelfPayment) => result,
+            result => (entries.iter_conditions(*next_nonce).try_for_each(|each| self.check_condition(key, each)))
+                .and(result)
+                .and(ensure(is_authorized, Rejection::SpentTotalExceeded)),
+        };
+        self.append_entry(sender, tag, operation.clone(), result.err());
+        if result.is_ok() {
+            self.apply_operation(sender, tag, operation, evidence);
+        } else {
+            self.void_draws(sender, operation.get_draws());
+        }
+        self.record_dissolve_request(sender, operation);
     }
 
     /// Returns the result that `operation` would get as the next entry of `sender`, with no pending entry before it.
@@ -204,9 +217,9 @@ impl Ledger {
             Operation::Suspend | Operation::Leave | Operation::Barrier { .. } => is_open,
             Operation::AppointHost(host) => is_open.and(self.check_appointment(sender, *host)),
             Operation::Request(request) => is_open.and(self.check_request(sender, request)),
-            Operation::CancelRequest(position) => {
-                is_open.and(self.state.requests.check_cancellation(*position, sender))
-            }
+            Operation::CancelRequest(position) => self.check_cancellation(*position, account),
+            Operation::Expense(expense) => is_open.and_then(|()| self.check_expense(sender, expense)),
+            Operation::Carried(entry) => is_open.and_then(|()| self.check_carried_entry(sender, entry)),
             Operation::Dissolve => {
                 is_open.and(ensure(self.is_host(sender) || self.can_vote_to_dissolve(sender), Rejection::NotHost))
             }
@@ -220,7 +233,7 @@ impl Ledger {
     }
 
     /// Applies an `operation` that passed `check_operation` and is the last record of the log.
-    fn apply_operation(&mut self, sender: AccountId, operation: &Operation, evidence: &DebitEvidence) {
+    fn apply_operation(&mut self, sender: AccountId, tag: EntryTag, operation: &Operation, evidence: &DebitEvidence) {
         if matches!(operation, Operation::Suspend | Operation::Leave) {
             self.record_notice(sender);
         }
@@ -238,6 +251,8 @@ impl Ledger {
             Operation::AppointHost(host) => self.appoint_host(*host),
             Operation::Request(request) => self.state.requests.insert(self.state.log.length() - 1, sender, request),
             Operation::CancelRequest(position) => self.cancel_shares(*position, sender),
+            Operation::Expense(expense) => self.add_expense(sender, tag, expense),
+            Operation::Carried(entry) => self.add_carried_entry(sender, entry),
             Operation::Dissolve if self.is_host(sender) => self.dissolve_group(),
             Operation::Dissolve | Operation::VoteToDissolve => self.count_dissolve_vote(sender),
             Operation::Barrier { .. } => self.schedule.is_requested |= self.genesis.is_v3() && self.is_host(sender),

@@ -1,7 +1,7 @@
 //! The entries that take an account into or out of the roster, or end the group.
 
 use huddle_types::{
-    Account, AccountId, AccountStatus, Fingerprint, ForkProof, RecordBody, Rejection, RosterChange, VoterId,
+    Account, AccountId, AccountStatus, Fingerprint, ForkProof, Operation, RecordBody, Rejection, RosterChange, VoterId,
 };
 
 use crate::Ledger;
@@ -105,6 +105,19 @@ impl Ledger {
     pub(crate) fn can_vote_to_dissolve(&self, account: AccountId) -> bool {
         let is_member = self.get_account(account).is_some_and(Account::is_open) && !self.is_customer(account);
         self.is_voter(account) || self.genesis.is_v4() && is_member
+    }
+
+    /// Records that `account` has submitted `operation`, if that asks to dissolve the group and has not ended it.
+    pub(crate) fn record_dissolve_request(&mut self, account: AccountId, operation: &Operation) {
+        let is_request = matches!(operation, Operation::Dissolve | Operation::VoteToDissolve);
+        if is_request && self.genesis.is_v5() && !self.state.is_dissolved {
+            self.state.v5_extension.dissolve_requesters.insert(account);
+        }
+    }
+
+    /// Returns whether the log has a `Dissolve` or a `VoteToDissolve` of `account`, with any result, that did not end it.
+    pub fn has_dissolve_request(&self, account: AccountId) -> bool {
+        self.state.v5_extension.dissolve_requesters.contains(&account)
     }
 
     pub(crate) fn count_dissolve_vote(&mut self, account: AccountId) {

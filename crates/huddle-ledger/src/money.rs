@@ -81,7 +81,10 @@ impl Ledger {
         let mut earlier_total = 0;
         match transfer.get_purpose() {
             Purpose::Payment => {}
-            Purpose::Request(position) => self.state.requests.remove_party(position, payer),
+            Purpose::Request(position) => {
+                self.state.requests.remove_party(position, payer);
+                self.remove_paid_expense(position);
+            }
             Purpose::Refund(position) => {
                 self.fund_refund(payer, transfer, operation.get_refunded_terms());
                 earlier_total = get_refunded_total(&self.state.accounts[&transfer.payee], position).unwrap_or(0);

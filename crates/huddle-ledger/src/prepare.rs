@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use huddle_types::{
     Account, AccountId, Amount, Deposit, DepositTotal, Draw, Memo, Name, Operation, PaymentRequest, Position,
-    PublicKey, Purpose, Rejection, SecretKey, Share, Ticket, Transfer, TransferDetails,
+    PublicKey, Purpose, Rejection, SecretKey, Ticket, Transfer, TransferDetails,
 };
 
 use crate::Ledger;
@@ -165,19 +165,21 @@ pub fn split_expense(
     participants: &[(AccountId, u32)],
     memo: Memo,
 ) -> Result<PaymentRequest, PrepareError> {
+    crate::build_expense(payee, total, participants, &[], memo).map(|expense| expense.split.request)
+}
+
+/// Returns the part of `total` for each of `participants`, by the rule of [`split_expense`].
+pub(crate) fn divide_amount<T: Ord>(total: Amount, participants: &[(T, u32)]) -> Result<Vec<Amount>, PrepareError> {
     check_amount(total)?;
-    let mut accounts = BTreeSet::new();
-    let is_valid = participants.iter().all(|&(account, weight)| weight > 0 && accounts.insert(account));
+    let mut seen = BTreeSet::new();
+    let is_valid = participants.iter().all(|(participant, weight)| *weight > 0 && seen.insert(participant));
     ensure(is_valid, PrepareError::InvalidSplit)?;
     let weight_sum: u128 = participants.iter().map(|&(_, weight)| u128::from(weight)).sum();
-    let mut products: Vec<(AccountId, u128)> =
-        participants.iter().map(|&(account, weight)| (account, u128::from(total) * u128::from(weight))).collect();
-    products.sort_by_key(|(_, product)| std::cmp::Reverse(product % weight_sum));
-    let leftover = u128::from(total) - products.iter().map(|(_, product)| product / weight_sum).sum::<u128>();
-    let parts: BTreeMap<AccountId, Amount> = (products.into_iter().zip(0..))
-        .map(|((account, product), rank)| (account, (product / weight_sum) as Amount + Amount::from(rank < leftover)))
-        .filter(|&(account, amount)| account != payee && amount > 0)
-        .collect();
-    ensure(!parts.is_empty(), PrepareError::InvalidSplit)?;
-    Ok(PaymentRequest { memo, shares: parts.into_iter().map(|(debtor, amount)| Share { debtor, amount }).collect() })
+    let products = Vec::from_iter(participants.iter().map(|&(_, weight)| u128::from(total) * u128::from(weight)));
+    let mut parts = Vec::from_iter(products.iter().map(|product| (product / weight_sum) as Amount));
+    let mut indices = Vec::from_iter(0..parts.len());
+    indices.sort_by_key(|&index| std::cmp::Reverse(products[index] % weight_sum));
+    let leftover = total - parts.iter().sum::<Amount>();
+    indices.into_iter().take(leftover as usize).for_each(|index| parts[index] += 1);
+    Ok(parts)
 }

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, Amount, MAX_VOTERS, PaymentRequest, Position, RecordBody, Rejection, Split};
+use huddle_types::{Account, AccountId, Amount, MAX_VOTERS, PaymentRequest, Position, RecordBody, Rejection, Split};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
 use crate::execution::ensure;
 use crate::money::check_amount;
 
-/// The most open requests and unpaid shares of one requester. One absent debtor keeps each of its splits open.
+/// The most open requests and unpaid shares of one requester, other than its expenses.
 const ACCOUNT_LIMITS: (usize, usize) = (128, 512);
 /// The most open requests and unpaid shares of a group.
 const GROUP_LIMITS: (usize, usize) = (2048, 8192);
@@ -30,15 +30,14 @@ pub struct OpenRequest {
 pub(crate) struct OpenRequests(BTreeMap<Position, OpenRequest>);
 
 impl OpenRequests {
+    pub fn get(&self, position: Position) -> Option<&OpenRequest> {
+        self.0.get(&position)
+    }
+
     /// Returns the payee and the amount of the unpaid share of `debtor`.
     pub fn find_share(&self, position: Position, debtor: AccountId) -> Option<(AccountId, Amount)> {
         let open = self.0.get(&position)?;
         open.request.shares.iter().find(|share| share.debtor == debtor).map(|share| (open.payee, share.amount))
-    }
-
-    pub fn check_cancellation(&self, position: Position, sender: AccountId) -> Result<(), Rejection> {
-        let is_payee = self.0.get(&position).is_some_and(|open| open.payee == sender);
-        ensure(is_payee || self.find_share(position, sender).is_some(), Rejection::UnknownRequest)
     }
 
     pub fn insert(&mut self, position: Position, payee: AccountId, request: &PaymentRequest) {
@@ -77,7 +76,7 @@ impl Ledger {
 
     /// Returns the open payment request at `position`.
     pub fn get_open_request(&self, position: Position) -> Option<&OpenRequest> {
-        self.state.requests.0.get(&position)
+        self.state.requests.get(position)
     }
 
     /// Returns the other party and the amount of each share that `sender` would cancel in the request at `position`.
@@ -90,6 +89,13 @@ impl Ledger {
         }
     }
 
+    /// A closed account can still cancel its part of an expense, because that counts without its consent.
+    pub(crate) fn check_cancellation(&self, position: Position, sender: &Account) -> Result<(), Rejection> {
+        ensure(sender.is_open() || self.is_open_expense(position), Rejection::SenderClosed)?;
+        let has_shares = !self.list_cancellable_shares(position, sender.id).is_empty();
+        ensure(has_shares || self.is_expense_author(position, sender.id), Rejection::UnknownRequest)
+    }
+
     pub(crate) fn cancel_shares(&mut self, request: Position, sender: AccountId) {
         let is_withdrawal = self.get_open_request(request).is_some_and(|open| open.payee == sender);
         for (counterparty, amount) in self.list_cancellable_shares(request, sender) {
@@ -98,6 +104,7 @@ impl Ledger {
                 self.append_record(RecordBody::ShareCancelled { request, sender, counterparty, amount, is_withdrawal });
             }
         }
+        self.cancel_expense_share(request, sender);
         self.state.requests.remove_party(request, sender);
     }
 
@@ -122,7 +129,8 @@ impl Ledger {
             ensure(share.debtor != payee, Rejection::SelfPayment)?;
             check_amount(share.amount)?;
         }
-        let open = self.state.requests.0.values();
+        let open = self.state.requests.0.iter().filter(|(position, _)| !self.is_open_expense(**position));
+        let open = open.map(|(_, open)| open);
         let own = open.clone().filter(|open| open.payee == payee);
         let [account_limits, group_limits] =
             if self.genesis.is_v5() { [ACCOUNT_LIMITS, GROUP_LIMITS] } else { V4_LIMITS };

@@ -30,7 +30,7 @@ fn is_known_before_v5(item: &Item) -> bool {
         match operation {
             Transfer(_) | Join(_) | Resume { .. } | Suspend | Leave | Deposit(_) | AppointHost(_) | Request(_) => true,
             CancelRequest(_) | Dissolve | Barrier { .. } | Purchase(_) | PurchaseRefund(_) | Split(_) => true,
-            Void { .. } | VoteToDissolve | SaleRefund(_) => false,
+            Void { .. } | Expense(_) | Carried(_) | VoteToDissolve | SaleRefund(_) => false,
         }
     };
     let are_known =

@@ -14,9 +14,11 @@ mod deposit;
 mod entry_chain;
 mod event;
 mod event_codec;
+mod expense;
 pub mod extension;
 mod genesis;
 mod invite;
+mod lineage;
 mod name;
 mod operation;
 mod payload;
@@ -49,8 +51,10 @@ pub use deposit::{Deposit, DepositTotal, TopUp};
 pub use entry_chain::{EntryDigest, EntryTag};
 pub use event::{Event, EventBody, EventHeader, EventId, EventRef, ForkProof, InvalidEvent, SignedHeader};
 pub use event_codec::EventCodec;
+pub use expense::{CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, Expense, GuestShare, Party};
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
+pub use lineage::{Lineage, LineageId};
 pub use name::{NameFingerprint, are_names_confusable, compute_name_fingerprints, fold_name};
 pub use operation::{
     Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Split, Transfer, TransferDetails,

@@ -57,6 +57,10 @@ pub enum Operation {
     VoteToDissolve,
     /// From a host of a stall: returns all or part of a [`crate::SaleRecord`] to its tickets and top-ups.
     SaleRefund(SaleRefund),
+    /// A `Split` whose unpaid shares count toward who owes whom. It changes no balance.
+    Expense(Box<crate::Expense>),
+    /// Repeats or cancels an entry of another group of the same [`crate::Lineage`].
+    Carried(Box<crate::CarriedEntry>),
 }
 
 impl Operation {
@@ -114,16 +118,17 @@ impl Operation {
         match self {
             Self::Request(request) => Some(request),
             Self::Split(split) => Some(&split.request),
+            Self::Expense(expense) => Some(&expense.split.request),
             _ => None,
         }
     }
 
     /// Returns the expense of a split, or the sum of the shares of any other request.
     pub fn get_request_total(&self) -> Option<Amount> {
-        if let Self::Split(split) = self {
-            Some(split.total)
-        } else {
-            self.as_request().map(PaymentRequest::sum_shares)
+        match self {
+            Self::Split(split) => Some(split.total),
+            Self::Expense(expense) => Some(expense.split.total),
+            _ => self.as_request().map(PaymentRequest::sum_shares),
         }
     }
 

@@ -65,11 +65,11 @@ pub enum Rejection {
     DrawOverlap,
     /// the payment exceeds what this group lets one payment draw from tickets; split the purchase
     DrawLimitExceeded,
-    /// a request needs 1 to 128 shares, by increasing account id
+    /// a request needs 1 to 128 shares by increasing account id; a guest counts as 8, and a carried share as 4
     InvalidRequest,
     /// the request is no longer open; check the list of requests
     UnknownRequest,
-    /// the limit of hosts, open requests, top-ups, tickets or refunded payments is reached
+    /// the limit of hosts, open requests or expenses, top-ups, tickets or refunded payments is reached
     LimitReached,
     /// the group was dissolved first; settle directly, or create a new group
     Dissolved,

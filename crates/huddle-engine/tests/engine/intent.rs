@@ -158,3 +158,21 @@ fn vote_of_a_sleeper_stays_a_vote_if_it_is_a_host_when_it_signs() {
     network.wait_for_phase(4, Phase::Dissolved);
     assert_eq!(network.devices[4].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
 }
+
+/// Bug 1140.
+#[test]
+fn host_that_lost_its_store_repeats_its_earlier_vote_without_ending_the_group() {
+    let mut network = Network::form_group(5);
+    network.devices[4].engine.submit(network.now, "vote".parse().unwrap(), Request::Dissolve {}).unwrap();
+    assert_eq!(network.wait_for_reason(4, "vote"), None);
+    let expected = network.devices[4].engine.get_submission(&"vote".parse().unwrap()).unwrap();
+    network.appoint_host(4);
+    network.complete_transfers(1, 4, 1500);
+    let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+    network.devices.pop();
+    network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+    network.devices[4].engine.submit(network.now, expected.id.clone(), Request::Dissolve {}).unwrap();
+    network.wait_for_reason(4, "vote");
+    assert_eq!(network.devices[4].engine.get_submission(&expected.id).unwrap(), expected);
+    assert!(!network.devices[0].engine.has_ended());
+}

@@ -285,6 +285,18 @@ fn quorum_of_distinct_voters_dissolves_without_a_host() {
     }
 }
 
+/// Bug 1141.
+#[test]
+fn vote_to_dissolve_ends_if_its_account_leaves_and_returns_within_one_block() {
+    let mut group = TestGroup::with_voters(create_genesis(0), 4);
+    group.submit_operation(ALICE, Operation::VoteToDissolve).unwrap();
+    assert!(group.ledger.has_dissolve_vote(ALICE));
+    group.submit_operation(ALICE, Operation::Leave).unwrap();
+    group.submit_operation(ALICE, create_rejoin(&group)).unwrap();
+    group.run_until_idle();
+    assert!(group.ledger.get_membership(ALICE).voter.is_some() && !group.ledger.has_dissolve_vote(ALICE));
+}
+
 #[test]
 fn vote_to_dissolve_counts_again_after_a_suspension_from_version_4_on() {
     for (version, is_cast_before) in [GroupVersion::V3, GroupVersion::V4, GroupVersion::V5]

@@ -64,12 +64,6 @@ fn absent_debtor_leaves_room_for_128_splits() {
 }
 
 #[test]
-#[should_panic(expected = "bug 807")]
-fn absent_debtor_never_blocks_a_split() {
-    assert_eq!(count_splits_with_an_absent_debtor(GroupVersion::V5), 300, "bug 807");
-}
-
-#[test]
 fn request_stays_open_after_its_payee_is_archived_except_in_version_2() {
     for version in [GroupVersion::V2, GroupVersion::V4, GroupVersion::V5] {
         let mut group = TestGroup::new(Genesis { version, ..create_genesis(0) });

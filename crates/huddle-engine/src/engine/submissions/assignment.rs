@@ -92,14 +92,15 @@ impl Engine {
             && !self.is_leading_host_dissolve(index)
     }
 
-    /// Returns whether submission `index` is a host's `Dissolve` that follows no request. The group is still open, so no
-    /// unknown entry has had its effect, and it need not wait for records that may be lost.
+    /// Returns whether submission `index` is a host's `Dissolve` that follows no request. The state shows that no
+    /// unknown entry is a `Dissolve` or a vote, so it need not wait for records that may be lost.
     fn is_leading_host_dissolve(&self, index: SubmissionIndex) -> bool {
         let request = self.outbox.get_request(index);
         request.is_some_and(|client| matches!(client.request, Request::Dissolve {}))
             && request == self.outbox.iter_requests().next()
             && self.is_current()
             && self.get_host_account().is_ok()
+            && !self.ledger.has_dissolve_request(self.get_own_id())
     }
 
     fn try_assign_nonce(
