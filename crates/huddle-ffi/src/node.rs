@@ -175,7 +175,7 @@ impl HuddleNode {
         is_new_id: bool,
     ) -> Result<HuddleGroup> {
         let (code, reference) = resolve_payment_code(code, amount, reference)?;
-        let options = PurchaseOptions { ticket, timeout_s, is_new_id };
+        let options = PurchaseOptions { ticket, timeout_s, is_new_id, ..Default::default() };
         self.0.pay_stall_with_options(&code, name, id, amount, reference, options).map_err(convert_error)?;
         self.get_group(code.genesis.compute_group_id())
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use huddle_engine::{Config, Metrics};
 use huddle_types::{GroupId, SecretKey, TimestampMs, Transmit};
 
+use crate::customer::Customer;
 use crate::device_store::DeviceStore;
 use crate::directory::{DataDirectory, StateDirectory};
 use crate::environment::Environment;
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub store: Arc<DeviceStore>,
     pub tickets: Arc<TicketFile>,
     pub stalls: Stalls,
+    pub customer: Customer,
     pub transport: Arc<dyn Transport>,
     pub environment: Arc<dyn Environment>,
     /// Added to the environment's wall clock.
@@ -87,7 +89,12 @@ impl Context {
 
     /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
     pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
-        if let Err(error) = self.transport.send_frame(group_id, transmit) {
+        self.record_transmission(transmit, self.transport.send_frame(group_id, transmit));
+    }
+
+    /// Counts the `result` of sending `transmit`.
+    pub fn record_transmission(&self, transmit: &Transmit, result: std::io::Result<()>) {
+        if let Err(error) = result {
             tracing::debug!(%error, "failed to send a datagram");
             self.counters.send_errors.fetch_add(1, Ordering::Relaxed);
         } else {

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::stores::{OpenError, add_counter};
 use crate::context::Context;
-use crate::device_store::DeviceStore;
+use crate::device_store::{DeviceStore, Durability, Row};
 use crate::directory::{DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, check_existence, load_key, store_key};
 use crate::environment::{Environment, Worker};
 use crate::error::Result;
@@ -76,6 +76,12 @@ impl Device {
         let (clock_offset_ms, counters) = Default::default();
         let (state_path, data_path) = (state_directory.get_path(), &config.data_directory);
         let store = Arc::new(DeviceStore::open(state_path, data_path));
+        if has_stored_key
+            && state_directory.is_new
+            && let Err(error) = store.merge_rows([Row::ImportedKey], Durability::Synced)
+        {
+            tracing::warn!(%error, "failed to record that the key is from another device");
+        }
         let tickets = Arc::new(TicketFile::open(store.clone(), state_path, data_path));
         if let Err(error) = migrate_grow_only_files(&store, state_path, data_path) {
             tracing::warn!(%error, "failed to convert the files of an earlier release");
@@ -87,6 +93,7 @@ impl Device {
             state_directory,
             tickets,
             stalls: Default::default(),
+            customer: Default::default(),
             transport,
             environment,
             clock_offset_ms,
@@ -110,6 +117,7 @@ impl Device {
                 tracing::error!(%error, group_id = %group.get_id(), "failed to open a store");
             }
         }
+        device.context.customer.resume_purchases(&device.context);
         Ok(device)
     }
 
@@ -124,12 +132,14 @@ impl Device {
         frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
         // An engine measures the airtime that other groups use from their frames.
         self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
+        self.context.customer.handle_frames(&self.context, frames);
     }
 
     /// Runs the timers that are due, and schedules the next deadline of each.
     pub fn handle_timeout(self: &Arc<Self>) {
         let (environment, groups) = (&self.context.environment, self.list_responsive_groups());
         groups.iter().for_each(Group::handle_timeout);
+        self.context.customer.handle_timeout(&self.context);
         if let Some(deadline) =
             self.proof_carrier.lock().carry_proofs(environment.read_monotonic(), &groups, &self.context)
         {
@@ -142,6 +152,7 @@ impl Device {
     pub fn close(&self) {
         *self.is_open.lock() = false;
         self.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
+        self.context.customer.close(&self.context);
         self.context.tickets.close();
         self.context.store.close();
         if let Err(error) = self.context.directory.release_lock() {

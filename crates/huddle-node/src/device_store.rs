@@ -110,7 +110,14 @@ impl DeviceStore {
     /// find all of them.
     pub fn commit_rows(&self, rows: &[Row]) -> Result<()> {
         let state = &mut *self.0.lock();
-        state.write_replicas(rows, Durability::Synced)?;
+        if let Err(error) = state.write_replicas(rows, Durability::Synced) {
+            // A request that a failed sync left in the file must not outlast the next use of its offsets.
+            if !matches!(&error, crate::Error::File { cause, .. } if cause.kind() == io::ErrorKind::StorageFull) {
+                let current_rows = Vec::from_iter(rows.iter().filter_map(|row| state.tables.find_spending_row(row)));
+                state.primary.iter_mut().for_each(|primary| primary.queue_rows(&current_rows));
+            }
+            return Err(error);
+        }
         rows.iter().for_each(|row| _ = state.tables.insert_row(row));
         Ok(())
     }
@@ -122,6 +129,13 @@ impl DeviceStore {
         let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| state.tables.merge_row(row)));
         state.primary.iter_mut().chain(&mut state.export).for_each(|replica| replica.queue_rows(&new_rows));
         state.write_replicas(&[], durability)
+    }
+
+    /// Inserts or replaces `rows` in the tables. The next write stores them.
+    pub fn stage_rows(&self, rows: impl IntoIterator<Item = Row>) {
+        let state = &mut *self.0.lock();
+        let new_rows = Vec::from_iter(rows.into_iter().filter(|row| state.tables.insert_row(row)));
+        state.primary.iter_mut().chain(&mut state.export).for_each(|replica| replica.queue_rows(&new_rows));
     }
 
     /// Fails unless both the file and its export durably hold every row.
@@ -160,7 +174,7 @@ impl State {
             export.queue_rows(rows);
         }
         // One sync suffices for a purchase, because its ticket cannot be spent after a move anyway.
-        let is_purchase = !rows.is_empty() && rows.iter().all(|row| matches!(row, Row::Ticket(..)));
+        let is_purchase = !rows.is_empty() && rows.iter().all(|row| matches!(row, Row::Ticket(..) | Row::Purchase(..)));
         if let Err(error) = export.write_rows(&[], if is_purchase { Durability::Unsynced } else { durability }) {
             tracing::debug!(%error, "failed to write the export of the device store");
         }

@@ -141,7 +141,11 @@ impl DataDirectory {
 }
 
 /// The part of the state directory that belongs to one key. A restore of the data directory leaves it unchanged.
-pub(crate) struct StateDirectory(PathBuf);
+pub(crate) struct StateDirectory {
+    path: PathBuf,
+    /// Whether this start created it.
+    pub is_new: bool,
+}
 
 impl StateDirectory {
     /// Creates the directory of `key` in `root`, or in the platform's state directory.
@@ -149,16 +153,17 @@ impl StateDirectory {
         let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
         let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
         // A counter that a power loss removed would make an intact store look restored.
+        let is_new = !check_existence(&path)?;
         create_directory_durably(&path)?;
-        Ok(Self(path))
+        Ok(Self { path, is_new })
     }
 
     pub fn get_path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     pub fn get_counter_path(&self, group_id: GroupId) -> PathBuf {
-        self.0.join(format!("{group_id}.counter"))
+        self.path.join(format!("{group_id}.counter"))
     }
 }
 

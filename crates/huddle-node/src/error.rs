@@ -41,6 +41,14 @@ pub enum Error {
          id to pay again"
     )]
     PurchaseAtOtherStall { id: SubmissionId, group_id: GroupId },
+    #[error(
+        "this device is a customer of the stall and holds no ledger of it; ask its staff, or join them with an invite"
+    )]
+    CustomerOnly,
+    #[error(
+        "another device has held this key, and a stall does not list a customer's purchases; repeat an id to learn its result"
+    )]
+    PurchasesOfOtherDevice,
     #[error("this device is still a member of the group; delete it once a leave or a dissolution is complete")]
     GroupActive,
     #[error(
@@ -79,6 +87,8 @@ impl Error {
             Self::GroupUnavailable { .. } => "group_unavailable",
             Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
             Self::PurchaseAtOtherStall { .. } => "ambiguous_group",
+            Self::CustomerOnly => "customer_only",
+            Self::PurchasesOfOtherDevice => "log_unavailable",
             Self::GroupActive | Self::LeaverNeeded => "group_active",
             Self::UnconfirmedCopy => "unconfirmed_copy",
             Self::GroupHasRecords => "group_has_records",
@@ -92,7 +102,9 @@ impl Error {
             Self::Engine(error) => error.get_class(),
             Self::UnknownGroup(_) => ErrorClass::NotFound,
             Self::StallQuorumTimeout(_) => ErrorClass::Retryable,
+            Self::CustomerOnly => ErrorClass::Forbidden,
             Self::DirectoryInUse(_)
+            | Self::PurchasesOfOtherDevice
             | Self::PurchaseAtOtherStall { .. }
             | Self::GroupActive
             | Self::LeaverNeeded

@@ -1,4 +1,7 @@
-//! A handle to one group's engine.
+//! A handle to one group's engine, or to a stall that the device has visited as a customer.
+
+mod calls;
+mod codes;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -6,8 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use huddle_engine::{Engine, Notification, Phase, PriceCodeView, Request, Status, SubmissionId, SubmissionView};
-use huddle_types::{GroupId, Instant, Invite, Item, PaymentCode, PublicKey};
+use huddle_engine::{Engine, Notification, Phase, Request, SubmissionId, SubmissionView};
+use huddle_types::{GroupId, Instant, Item, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
@@ -26,12 +29,15 @@ pub(crate) const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// One group that the node is, or was, a member of.
 ///
 /// [`Self::read`] and [`Self::update`] reach every method of [`Engine`]. Every call fails with
-/// [`Error::GroupUnavailable`] if the group's store could not be opened or the node is closed.
+/// [`Error::GroupUnavailable`] if the group's store could not be opened or the node is closed. A [visited stall](Self::is_visit)
+/// has no engine, so the calls that need one fail with [`Error::CustomerOnly`].
 #[derive(Clone)]
 pub struct Group(Arc<Shared>);
 
 struct Shared {
     id: GroupId,
+    /// Whether the device has no store of it.
+    is_visit: bool,
     context: Arc<Context>,
     /// The engine, or the reason why there is none.
     engine: Mutex<Result<Engine, String>>,
@@ -57,6 +63,10 @@ pub(crate) struct Stalls {
 }
 
 impl Stalls {
+    pub fn lock_purchases(&self) -> MutexGuard<'_, ()> {
+        self.purchase_lock.lock()
+    }
+
     /// Prepares the other stalls of `vendor` for the new purchase `id` at `group_id`. They refuse it if they have a
     /// pending purchase, or if their submission `id` is or may be applied.
     pub fn supersede_purchases(&self, vendor: PublicKey, group_id: GroupId, id: &SubmissionId) -> Result<()> {
@@ -86,12 +96,22 @@ fn convert_error(engine: &Engine, error: huddle_engine::Error) -> Error {
 impl Group {
     /// Returns a group that is not running yet.
     pub(crate) fn new(id: GroupId, context: Arc<Context>) -> Self {
+        Self::without_engine(id, context, false)
+    }
+
+    /// Returns a handle to a visited stall. Only its clones share anything with it.
+    pub(crate) fn from_visit(id: GroupId, context: Arc<Context>) -> Self {
+        Self::without_engine(id, context, true)
+    }
+
+    fn without_engine(id: GroupId, context: Arc<Context>, is_visit: bool) -> Self {
         let (known_suspend, changes, own_changes, reclamation_count) = Default::default();
         let commit_worker = context.environment.create_worker("huddle-commit");
         let counter_worker = context.environment.create_worker("huddle-counter");
         let engine = Mutex::new(Err("it is starting".to_owned()));
         Self(Arc::new(Shared {
             id,
+            is_visit,
             context,
             engine,
             known_suspend,
@@ -176,12 +196,6 @@ impl Group {
         self.wait_until(|engine| Ok(engine.has_passed_barrier(barrier)?.then_some(()))).await
     }
 
-    /// Returns a summary of this node and the group.
-    pub fn get_status(&self) -> Result<Status> {
-        let is_offline = self.0.context.transport.is_offline();
-        self.read(|engine, now| Ok(Status { is_offline, ..engine.get_status(now) }))
-    }
-
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
     pub fn submit(&self, id: SubmissionId, request: Request) -> Result<SubmissionView> {
         self.block_on(self.submit_async(id, request))
@@ -206,6 +220,9 @@ impl Group {
         request: Request,
         names: &[String],
     ) -> Result<SubmissionView> {
+        if self.is_visit() || self.find_visit_submission(&id)?.is_some() {
+            return self.submit_to_visit(&id, request);
+        }
         match self.update_with_barrier_async(|engine, _| engine.check_references(&id, &request)).await {
             // The engine judges the request once the group answers.
             Err(Error::Engine(huddle_engine::Error::NotCaughtUp)) => {}
@@ -219,13 +236,14 @@ impl Group {
     /// vendor's other stalls.
     fn queue_submission(&self, id: &SubmissionId, request: &Request, names: &[String]) -> Result<()> {
         let stalls = &self.0.context.stalls;
-        let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.purchase_lock.lock());
+        let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.lock_purchases());
         let find_vendor =
             |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(id).is_err()));
         if purchase_guard.is_some()
             && let Some(vendor) = self.read(find_vendor)?
         {
             stalls.supersede_purchases(vendor, self.0.id, id)?;
+            crate::customer::check_other_visits(&self.0.context, vendor, self.0.id, id, true)?;
         }
         // A purchase's id is durable before the engine can send it. Any other would cost each payment a second sync.
         let durability = if purchase_guard.is_some() { Durability::Synced } else { Durability::Unsynced };
@@ -239,62 +257,19 @@ impl Group {
         })
     }
 
-    /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's
-    /// stall it admits staff, and holds the vendor's secret key.
-    pub fn create_invite(&self) -> Result<Invite> {
-        let mut invite = self.update_with_barrier(Engine::create_invite)?;
-        if let Some(secret) = &mut invite.secret {
-            secret.vendor_seed = self.read(|engine, _| engine.get_vendor_identity())?.map(|identity| identity.seed);
-        }
-        Ok(self.add_invite_addresses(invite))
-    }
-
-    /// Like [`Self::create_invite`], but the code is reusable and admits only holders of the issuer's tickets.
-    pub fn create_stall_code(&self) -> Result<Invite> {
-        Ok(self.add_invite_addresses(self.update_with_barrier(Engine::create_stall_code)?))
-    }
-
-    /// Returns the stall's code with a price of `amount`, and the reference by which to recognize its payment.
-    pub fn create_price_code(&self, amount: u64) -> Result<PriceCodeView> {
-        let price = self.update(|engine, _| engine.create_price(amount))?;
-        let reference = price.reference.to_string();
-        let code = PaymentCode { invite: self.create_stall_code()?, price: Some(price) };
-        Ok(PriceCodeView { code: code.to_string(), reference })
-    }
-
-    fn add_invite_addresses(&self, invite: Invite) -> Invite {
-        Invite { addresses: self.0.context.transport.list_invite_addresses(self.0.id), ..invite }
-    }
-
     /// Returns a receiver that is marked as changed by each new final entry and each change of status.
     pub fn watch_changes(&self) -> watch::Receiver<()> {
-        self.0.changes.subscribe()
+        if self.uses_visit() { &self.0.context.customer.changes } else { &self.0.changes }.subscribe()
     }
 
     /// Like [`Self::watch_changes`], but ignores entries that do not involve this node's account.
     pub fn watch_own_changes(&self) -> watch::Receiver<()> {
-        self.0.own_changes.subscribe()
+        if self.uses_visit() { &self.0.context.customer.changes } else { &self.0.own_changes }.subscribe()
     }
 
     /// Subscribes to the final entries of `feed` whose position is `cursor` or higher.
     pub fn subscribe(&self, feed: Feed, cursor: u64) -> Subscription {
         Subscription::new(self.clone(), feed, cursor)
-    }
-
-    /// Waits until the group's phase satisfies `is_expected`, and returns it.
-    pub async fn wait_for_phase(&self, is_expected: impl Fn(Phase) -> bool) -> Result<Phase> {
-        self.wait_until(|engine| Ok(Some(engine.get_phase()).filter(|&phase| is_expected(phase)))).await
-    }
-
-    /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
-    /// Fails with `group_archived` if it is in progress in an archive.
-    pub async fn wait_for_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        self.wait_until(|engine| match engine.get_submission(id)? {
-            submission if !submission.is_in_progress() => Ok(Some(submission)),
-            _ if engine.is_archive() => Err(huddle_engine::Error::GroupArchived),
-            _ => Ok(None),
-        })
-        .await
     }
 
     pub(crate) fn handle_frames(&self, frames: &[Frame]) {
@@ -355,7 +330,7 @@ impl Group {
     }
 
     pub(crate) async fn wait_until<T>(&self, check: impl Fn(&Engine) -> huddle_engine::Result<Option<T>>) -> Result<T> {
-        let mut changes = self.watch_own_changes();
+        let mut changes = self.0.own_changes.subscribe();
         loop {
             if let Some(value) = self.read(|engine, _| check(engine))? {
                 return Ok(value);
@@ -435,6 +410,9 @@ impl Group {
         let discovery = Discovery { group_id: *group_id, group_key: engine.get_group_key(), addresses, cache_path };
         if engine.is_radio_on() {
             context.transport.start_discovery(discovery);
+            if engine.get_own_stall_issuer().is_some() {
+                context.transport.accept_customers(*group_id);
+            }
             context.transport.set_stalled(*group_id, engine.is_stalled());
         } else {
             context.transport.stop_discovery(*group_id);
@@ -456,6 +434,9 @@ impl Group {
     }
 
     fn create_unavailable_error(&self, reason: &str) -> Error {
+        if self.is_visit() {
+            return Error::CustomerOnly;
+        }
         Error::GroupUnavailable { group_id: self.0.id, reason: reason.to_owned() }
     }
 }

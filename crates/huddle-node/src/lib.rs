@@ -13,6 +13,7 @@
 
 mod clock;
 mod context;
+mod customer;
 mod device;
 mod device_store;
 mod directory;

@@ -2,12 +2,14 @@
 
 mod deletion;
 mod migration;
+mod purchases;
 mod stall;
 #[cfg(test)]
 mod tests;
 mod tickets;
 
 pub use tickets::PurchaseOptions;
+pub(crate) use tickets::build_no_ticket_error;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -140,8 +142,16 @@ impl Node {
         targets.iter().for_each(|group| carrier.submit_proofs(group));
     }
 
-    /// Returns the group with `group_id`.
+    /// Returns the group or the [visited stall](Self::list_visited_stalls) with `group_id`.
     pub fn get_group(&self, group_id: GroupId) -> Result<Group> {
+        self.get_stored_group(group_id).or_else(|error| {
+            let is_visited = self.device.context.store.lock_tables().is_visit_listed(group_id);
+            is_visited.then(|| Group::from_visit(group_id, self.device.context.clone())).ok_or(error)
+        })
+    }
+
+    /// Returns the group with `group_id`, if the device has a store of it.
+    fn get_stored_group(&self, group_id: GroupId) -> Result<Group> {
         self.device.groups.read().get(&group_id).cloned().ok_or(Error::UnknownGroup(group_id))
     }
 
@@ -153,6 +163,7 @@ impl Node {
     /// Gives every group notice of sleep, and waits until none counts on this voter, for a few seconds at most. The
     /// node is then silent and the process may be suspended.
     pub async fn enter_background(&self) {
+        self.device.context.customer.set_background(&self.device.context, true);
         let groups = self.update_groups(Engine::sleep);
         for group in groups {
             // A group that stops running is silent too.
@@ -166,6 +177,7 @@ impl Node {
 
     /// Wakes every group, which then catches up and returns to the roster.
     pub fn enter_foreground(&self) {
+        self.device.context.customer.set_background(&self.device.context, false);
         self.update_groups(Engine::wake);
     }
 
@@ -216,7 +228,7 @@ impl Node {
         start_engine: impl FnOnce(Config, Store, Instant) -> huddle_engine::Result<Engine>,
     ) -> Result<Group> {
         let _is_open = self.lock_open_node(group_id)?;
-        let failed_group = match self.get_group(group_id) {
+        let failed_group = match self.get_stored_group(group_id) {
             Ok(group) if !self.needs_new_store(&group)? => return Ok(group),
             result => result.ok(),
         };

@@ -60,9 +60,9 @@ impl Subscription {
 
     fn read_page(&self) -> Result<EntryPage> {
         let query = PageQuery { cursor: self.cursor, limit: PAGE_LIMIT, is_descending: false };
-        self.group.read(|engine, _| match self.feed {
-            Feed::History => engine.read_history(query),
-            Feed::Log => engine.read_log(query),
-        })
+        match self.feed {
+            Feed::History => self.group.read_history(query),
+            Feed::Log => self.group.read(|engine, _| engine.read_log(query)),
+        }
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::device_store::{DeviceStore, Row, TicketRecord};
+use crate::device_store::{DeviceStore, Row, Tables, TicketRecord};
 use crate::directory::{read_if_present, write_private_file};
 use crate::error::{PathContext, Result};
 use crate::migration::{TicketMigration, decode_old_ticket_file};
@@ -110,6 +110,18 @@ impl TicketFile {
         Ok(self.update_tickets(&mut |tickets| apply_revocations(tickets, revocations.clone()))?)
     }
 
+    /// Commits the rows that `plan` returns together with its changes to the tickets' usage, and returns those rows.
+    pub fn commit_with_usage(&self, plan: impl FnOnce(&Tables, &mut Vec<HeldTicket>) -> Vec<Row>) -> Result<Vec<Row>> {
+        let mut state = self.state.lock();
+        let state = state.as_mut().map_err(|reason| EngineError::TicketsUnavailable(reason.clone()))?;
+        let mut tickets = state.tickets.clone();
+        let rows = plan(&self.store.lock_tables(), &mut tickets);
+        if !rows.is_empty() {
+            self.commit_tickets(state, tickets, &rows)?;
+        }
+        Ok(rows)
+    }
+
     fn load_state(&self, state_directory: &Path) -> Result<State> {
         let bytes = read_if_present(&self.path)?;
         let is_old_file = bytes.as_ref().is_some_and(|bytes| bytes.first() != Some(&VERSION));
@@ -152,8 +164,9 @@ impl TicketFile {
         write_private_file(&self.path, &encode_checked(VERSION, &list_secrets(tickets)))
     }
 
-    /// Replaces the tickets of `state`. A new ticket's record precedes its secret, or a crash would leave it unverified.
-    fn commit_tickets(&self, state: &mut State, mut tickets: Vec<HeldTicket>) -> Result<()> {
+    /// Replaces the tickets of `state`, in one transaction with `other_rows`. A new ticket's record precedes its secret, or
+    /// a crash would leave it unverified.
+    fn commit_tickets(&self, state: &mut State, mut tickets: Vec<HeldTicket>, other_rows: &[Row]) -> Result<()> {
         self.finish_migration(state)?;
         let tables = self.store.lock_tables();
         let get_record = |held: &HeldTicket| tables.get_ticket_records().get(&held.bearer.ticket.key);
@@ -165,7 +178,7 @@ impl TicketFile {
             let record = TicketRecord::from_ticket(held, get_record(held));
             (get_record(held) != Some(&record)).then_some(Row::Ticket(held.bearer.ticket.key, record))
         };
-        let rows = Vec::from_iter(tickets.iter().filter_map(build_changed_row));
+        let rows = Vec::from_iter(tickets.iter().filter_map(build_changed_row).chain(other_rows.iter().cloned()));
         drop(tables);
         self.store.commit_rows(&rows)?;
         if list_secrets(&tickets) != list_secrets(&state.tickets) {
@@ -189,7 +202,7 @@ impl TicketStore for TicketFile {
         if updated == state.tickets {
             return Ok(());
         }
-        self.commit_tickets(state, updated).map_err(|error| EngineError::Storage(error.to_string()))
+        self.commit_tickets(state, updated, &[]).map_err(|error| EngineError::Storage(error.to_string()))
     }
 
     fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {

@@ -59,8 +59,12 @@ async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Jso
 async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) -> ApiResult<Json<GroupSubmission>> {
     let (code, reference) =
         resolve_payment_code(&payment.code, payment.amount, payment.reference).map_err(huddle_node::Error::from)?;
-    let options =
-        PurchaseOptions { ticket: payment.ticket, timeout_s: payment.timeout_s, is_new_id: payment.is_new_id };
+    let options = PurchaseOptions {
+        ticket: payment.ticket,
+        timeout_s: payment.timeout_s,
+        is_new_id: payment.is_new_id,
+        ..Default::default()
+    };
     let submission = node.pay_stall_async(&code, &payment.name, payment.id, payment.amount, reference, options).await?;
     Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
 }

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::{HeldTicket, TicketUsage};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{
-    Amount, DirectVerifier, DoubleDrawProof, EntryTag, Genesis, GroupId, Item, PublicKey, TicketRevocation,
+    Amount, DirectVerifier, DoubleDrawProof, EntryTag, Genesis, GroupId, Item, PublicKey, Rejection, TicketRevocation,
     TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::customer::{CustomerTables, Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
 
 /// The hash of a submission's id, or the tag of its entry.
 pub(crate) type SubmissionFingerprint = [u8; 6];
@@ -39,6 +41,11 @@ pub(crate) enum Row {
     ImportedGroup(GroupId),
     /// The archive is from a backup that another device made under a release before 0.5, so it may lack submissions.
     MovedArchive(GroupId),
+    /// Another device has held this key, and may have made purchases that this store lacks.
+    ImportedKey,
+    Visit(GroupId, Box<VisitRecord>),
+    Purchase(GroupId, Box<PurchaseRecord>),
+    TopUp(Box<TopUpRecord>),
 }
 
 /// What a restore of the data directory must not take back from a ticket.
@@ -78,6 +85,8 @@ pub(crate) struct Tables {
     evidence: BTreeMap<GroupId, String>,
     imported_groups: BTreeSet<GroupId>,
     moved_archives: BTreeSet<GroupId>,
+    is_key_imported: bool,
+    pub customer: CustomerTables,
 }
 
 impl Row {
@@ -104,6 +113,12 @@ impl Row {
             Self::Evidence(group_id, _) => codec::encode(&(8u8, group_id)),
             Self::ImportedGroup(group_id) => codec::encode(&(9u8, group_id)),
             Self::MovedArchive(group_id) => codec::encode(&(10u8, group_id)),
+            Self::ImportedKey => codec::encode(&11u8),
+            Self::Visit(group_id, _) => codec::encode(&(12u8, group_id)),
+            Self::Purchase(group_id, record) => codec::encode(&(13u8, group_id, &record.id)),
+            Self::TopUp(record) => {
+                codec::encode(&(14u8, record.top_up.group, record.top_up.deposit.signed_total.series))
+            }
         }
     }
 }
@@ -125,9 +140,9 @@ impl TicketRecord {
             (self.usage.clone(), self.is_unverified, self.is_unconfirmed, self.is_blocked);
     }
 
-    /// Takes the usage of `copy` if that has signed more, which happens only after a rollback of the state directory.
+    /// Takes the usage of `copy` if that has signed or got back more, which happens only after a rollback of the state directory.
     pub fn adopt_newer_usage(&mut self, copy: &Self) {
-        if copy.max_signed_end > self.max_signed_end {
+        if (copy.max_signed_end, copy.usage.sum_sale_returns()) > (self.max_signed_end, self.usage.sum_sale_returns()) {
             (self.max_signed_end, self.usage) = (copy.max_signed_end, copy.usage.clone());
         }
     }
@@ -187,6 +202,10 @@ impl Tables {
             Row::Evidence(group_id, statement) => replace_value(&mut self.evidence, *group_id, statement),
             Row::ImportedGroup(group_id) => self.imported_groups.insert(*group_id),
             Row::MovedArchive(group_id) => self.moved_archives.insert(*group_id),
+            Row::ImportedKey => !std::mem::replace(&mut self.is_key_imported, true),
+            Row::Visit(group_id, record) => replace_value(&mut self.customer.visits, *group_id, record),
+            Row::Purchase(group_id, record) => self.customer.insert_purchase(*group_id, record),
+            Row::TopUp(record) => self.customer.insert_top_up(record),
         }
     }
 
@@ -203,7 +222,23 @@ impl Tables {
                 true
             }
             Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
-            Row::ImportedGroup(_) | Row::MovedArchive(_) => true,
+            Row::ImportedGroup(_) | Row::MovedArchive(_) | Row::ImportedKey => true,
+            Row::Visit(group_id, record) => {
+                self.customer.visits.get(group_id).is_none_or(|own| own.revision < record.revision)
+            }
+            Row::Purchase(group_id, record) => {
+                let own = self.customer.get_purchases(*group_id).by_id.get(&record.id);
+                // The other device may have withdrawn it since.
+                if own.is_none() && record.progress == Progress::Unsigned {
+                    **record = record.withdraw(Rejection::StoreRestored, record.submitted_ms);
+                }
+                own.is_none_or(|own| own.get_rank() < record.get_rank())
+            }
+            Row::TopUp(record) => {
+                record.foreign_use = None;
+                let top_ups = &self.customer.get_purchases(record.top_up.group).top_ups;
+                !top_ups.contains_key(&record.top_up.deposit.signed_total.series)
+            }
             Row::Stall(group_id, record) => {
                 self.stalls.get(group_id).is_none_or(|own| own.genesis.is_none() && record.genesis.is_some())
             }
@@ -224,7 +259,11 @@ impl Tables {
         let mut changed_rows = Vec::new();
         for row in rows {
             let Some(row) = self.merge_row(row) else { continue };
-            if let Row::GroupVendor(group_id, _) | Row::Submission(group_id, _) = row {
+            if let Row::GroupVendor(group_id, _)
+            | Row::Submission(group_id, _)
+            | Row::Purchase(group_id, _)
+            | Row::Visit(group_id, _) = row
+            {
                 changed_rows.extend(self.merge_row(Row::ImportedGroup(group_id)));
             }
             changed_rows.push(row);
@@ -245,6 +284,40 @@ impl Tables {
 
     pub fn is_group_imported(&self, group_id: GroupId) -> bool {
         self.imported_groups.contains(&group_id)
+    }
+
+    pub fn is_key_imported(&self) -> bool {
+        self.is_key_imported
+    }
+
+    /// Iterates over the listed stalls that another device of the key has visited, and may have paid since.
+    pub fn iter_unsynced_visits(&self) -> impl Iterator<Item = GroupId> {
+        self.imported_groups.iter().copied().filter(|&group_id| self.is_visit_listed(group_id))
+    }
+
+    pub fn is_visit_listed(&self, group_id: GroupId) -> bool {
+        self.customer.visits.get(&group_id).is_some_and(|visit| visit.state != VisitState::Deleted)
+    }
+
+    /// Returns the row of the visit `group_id` after `update`, if that changes it.
+    pub fn build_visit_row(&self, group_id: GroupId, update: impl FnOnce(&mut VisitRecord)) -> Option<Row> {
+        let stored = self.customer.visits.get(&group_id)?;
+        let mut record = stored.clone();
+        update(&mut record);
+        (record != *stored)
+            .then(|| Row::Visit(group_id, Box::new(VisitRecord { revision: stored.revision + 1, ..record })))
+    }
+
+    /// Returns the row that `row` would replace, if it is a ticket's or a purchase's.
+    pub(super) fn find_spending_row(&self, row: &Row) -> Option<Row> {
+        match row {
+            Row::Ticket(key, _) => Some(Row::Ticket(*key, self.tickets.get(key)?.clone())),
+            Row::Purchase(group_id, record) => {
+                let current = self.customer.get_purchases(*group_id).by_id.get(&record.id)?;
+                Some(Row::Purchase(*group_id, Box::new(current.clone())))
+            }
+            _ => None,
+        }
     }
 
     pub fn is_archive_moved(&self, group_id: GroupId) -> bool {

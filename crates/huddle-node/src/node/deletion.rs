@@ -28,6 +28,9 @@ impl Node {
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a
     /// vendor's stall that dissolved without a sale: see [`Self::list_ticket_evidence`].
+    ///
+    /// A [visited stall](Self::list_visited_stalls) is only removed from the lists, unless it has a pending purchase and the
+    /// device has not left it. Its receipts stay, because they prove returned value and keep an id from paying twice.
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         if should_discard_records {
             self.device.context.block_on(self.wait_for_confirmations(group_id));
@@ -43,7 +46,7 @@ impl Node {
 
     /// Gives the members in range up to 4 s to confirm this device's copy of the log, if it has left or the group has closed.
     async fn wait_for_confirmations(&self, group_id: GroupId) {
-        let Ok(group) = self.get_group(group_id) else { return };
+        let Ok(group) = self.get_stored_group(group_id) else { return };
         let request_confirmations = |engine: &mut Engine, now| {
             engine.request_confirmations(now);
             Ok(())
@@ -56,7 +59,7 @@ impl Node {
 
     fn remove_group(&self, group_id: GroupId, consent: Consent) -> Result<()> {
         let _is_open = self.lock_open_node(group_id)?;
-        let group = self.get_group(group_id)?;
+        let Ok(group) = self.get_stored_group(group_id) else { return self.delete_visit(group_id) };
         self.device.retry_opening_for_deletion(&group)?;
         let status = group.get_status().ok();
         // A storage fault hides the phase, and ends with free space or a restart.

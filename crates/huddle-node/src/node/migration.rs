@@ -28,9 +28,15 @@ impl Node {
     }
 
     /// Lists the groups in which another device of this key may have made submissions that this one has yet to fetch.
-    /// Until then it cannot tell whether an id was used there. An archive from another device's backup never can.
+    /// Until then it cannot tell whether an id was used there. An archive or a visited stall from another device's backup
+    /// never can.
     pub fn list_unsynced_groups(&self) -> Vec<GroupId> {
-        self.list_groups().iter().filter(|group| self.is_unsynced(group)).map(Group::get_id).collect()
+        let mut ids =
+            Vec::from_iter(self.list_groups().iter().filter(|group| self.is_unsynced(group)).map(Group::get_id));
+        ids.extend(self.device.context.store.lock_tables().iter_unsynced_visits());
+        ids.sort_unstable();
+        ids.dedup();
+        ids
     }
 
     pub(super) fn is_unsynced(&self, group: &Group) -> bool {

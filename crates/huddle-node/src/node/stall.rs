@@ -1,7 +1,7 @@
 //! Opens stalls, and previews their codes.
 
 use huddle_engine::{
-    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, StallView, Status, parse_payment_code,
+    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, ScannedCode, StallView, Status,
 };
 use huddle_types::{Genesis, GroupId, VendorIdentity};
 
@@ -125,20 +125,19 @@ impl Node {
 
     /// Describes an invite, a stall's code or a price code, without joining.
     pub fn preview_code(&self, text: &str) -> Result<CodePreview> {
-        let code = parse_payment_code(text)?;
-        let (genesis, mut tickets) = (&code.invite.genesis, self.list_tickets());
+        let code = ScannedCode::parse(text)?;
+        let (genesis, mut tickets) = (code.get_genesis(), self.list_tickets());
         let group_id = genesis.compute_group_id();
         tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
-        let funds = self.get_group(group_id).and_then(|group| group.read(|engine, _| Ok(engine.get_purchase_funds())));
-        let spendable_balance = funds.unwrap_or(0);
+        let spendable_balance = self.get_group(group_id).and_then(|group| group.get_purchase_funds()).unwrap_or(0);
         Ok(CodePreview {
             group_id,
             settings: genesis.into(),
             stall: StallView::from_genesis(genesis),
-            is_stall_code: code.invite.secret.is_none(),
+            is_stall_code: !matches!(&code, ScannedCode::Member(code) if code.invite.secret.is_some()),
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
-            price: code.price.as_ref().map(|price| price.amount),
-            price_reference: code.price.map(|price| price.reference.to_string()),
+            price: code.get_price().map(|price| price.amount),
+            price_reference: code.get_price().map(|price| price.reference.to_string()),
             spendable: tickets.iter().map(HeldTicket::get_remaining_value).fold(spendable_balance, u64::saturating_add),
             spendable_balance,
         })
@@ -171,7 +170,7 @@ impl Node {
     /// open for good.
     fn find_open_stall(&self, group_id: GroupId) -> Result<Option<Group>> {
         let _is_open = self.lock_open_node(group_id)?;
-        let Ok(group) = self.get_group(group_id) else { return Ok(None) };
+        let Ok(group) = self.get_stored_group(group_id) else { return Ok(None) };
         self.device.retry_opening(&group)?;
         Ok((group.get_status().is_ok() && !has_ended_permanently(&group)?).then_some(group))
     }

@@ -13,6 +13,7 @@ use huddle_types::{
 };
 
 use super::Node;
+use crate::customer::check_other_visits;
 use crate::error::{Error, PathContext, Result};
 use crate::group::Group;
 
@@ -26,13 +27,23 @@ pub struct PurchaseOptions {
     /// Whether the caller has just generated the id, so that no other device can have used it. Otherwise the call fails
     /// with `ambiguous_group` while another stall of the vendor is [unsynced](Node::list_unsynced_groups).
     pub is_new_id: bool,
+    /// Whether the purchase is a further order, and no second attempt. At a visited stall it then neither replaces nor
+    /// awaits the pending ones.
+    pub is_further_order: bool,
 }
 
 fn build_ticket_error(reason: impl ToString) -> EngineError {
     EngineError::InvalidArgument { parameter: "ticket", reason: reason.to_string() }
 }
 
-fn end_sleep(group: &Group) -> Result<()> {
+pub(crate) fn build_no_ticket_error(genesis: &Genesis) -> EngineError {
+    let (issuer, currency) = (genesis.issuer, genesis.currency.code());
+    EngineError::InvalidInvite(format!(
+        "this device has no ticket for this stall; add one in {currency} from issuer {issuer}"
+    ))
+}
+
+pub(super) fn end_sleep(group: &Group) -> Result<()> {
     group.update(|engine, now| match engine.get_phase() {
         Phase::Suspending | Phase::Asleep => engine.wake(now),
         _ => Ok(()),
@@ -119,7 +130,10 @@ impl Node {
         {
             return Err(EngineError::LogUnavailable { position: 0 }.into());
         }
-        group?.read(|engine, _| engine.read_submitted_entries(query))
+        if group.is_err() && self.device.context.store.lock_tables().is_key_imported() {
+            return Err(Error::PurchasesOfOtherDevice);
+        }
+        group?.read_submitted_entries(query)
     }
 
     /// Joins or wakes the group of the stall's `code` and submits a payment to its founder. It waits for the group only
@@ -158,28 +172,44 @@ impl Node {
         id: SubmissionId,
         amount: u64,
         reference: String,
-        PurchaseOptions { ticket, timeout_s, is_new_id }: PurchaseOptions,
+        PurchaseOptions { ticket, timeout_s, is_new_id, .. }: PurchaseOptions,
     ) -> Result<SubmissionView> {
         let request = Request::Purchase { payee: code.genesis.founder, amount, reference, ticket, timeout_s };
         if let Ok(group) = self.get_group(code.genesis.compute_group_id())
-            && let Ok(existing) = group.read(|engine, _| engine.get_submission(&id))
+            && let Ok(existing) = group.get_submission(&id)
         {
-            self.replace_invite(&group, code)?;
-            group.add_addresses(&code.addresses)?;
-            if existing.is_in_progress() {
-                end_sleep(&group)?;
+            if !group.is_visit() {
+                self.replace_invite(&group, code)?;
+                group.add_addresses(&code.addresses)?;
+                existing.is_in_progress().then(|| end_sleep(&group)).transpose()?;
             }
             return group.submit_async(id, request).await;
         }
+        self.check_other_groups(&code.genesis, &id, &request, is_new_id)?;
         if let Some(vendor) = &code.genesis.extension.vendor {
-            self.device.context.stalls.supersede_purchases(vendor.key, code.genesis.compute_group_id(), &id)?;
-        }
-        if let Some(group_id) = self.find_purchase_at_other_stall(&code.genesis, &id, &request, is_new_id)? {
-            return Err(Error::PurchaseAtOtherStall { id, group_id });
+            check_other_visits(&self.device.context, vendor.key, code.genesis.compute_group_id(), &id, is_new_id)?;
         }
         let group = self.join_group(code, name)?;
         end_sleep(&group)?;
         group.submit_async(id, request).await
+    }
+
+    /// Refuses the new purchase `id` if another stall of the vendor of `genesis`, of which this device has or had a store,
+    /// has a pending purchase or may have been paid under `id`.
+    pub(super) fn check_other_groups(
+        &self,
+        genesis: &Genesis,
+        id: &SubmissionId,
+        request: &Request,
+        is_new_id: bool,
+    ) -> Result<()> {
+        if let Some(vendor) = &genesis.extension.vendor {
+            self.device.context.stalls.supersede_purchases(vendor.key, genesis.compute_group_id(), id)?;
+        }
+        match self.find_purchase_at_other_stall(genesis, id, request, is_new_id)? {
+            Some(group_id) => Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id }),
+            None => Ok(()),
+        }
     }
 
     /// Returns another stall of the vendor of `genesis` in which a lost store or another device may have paid under `id`.
@@ -235,12 +265,7 @@ impl Node {
         let accepted = tickets.iter().filter(|held| invite.genesis.accepts_ticket(&held.bearer.ticket));
         let held = accepted
             .min_by_key(|held| (held.is_blocked, held.get_remaining_value() == 0, held.is_unconfirmed))
-            .ok_or_else(|| {
-                let (issuer, currency) = (invite.genesis.issuer, invite.genesis.currency.code());
-                EngineError::InvalidInvite(format!(
-                    "this device has no ticket for this stall; add one in {currency} from issuer {issuer}"
-                ))
-            })?;
+            .ok_or_else(|| build_no_ticket_error(&invite.genesis))?;
         Ok(Admission::from_ticket(&group_id, &key, &held.bearer))
     }
 }

@@ -103,6 +103,20 @@ pub trait Transport: Send + Sync {
     /// Sets whether the group has work that makes no progress, which justifies more discovery traffic.
     fn set_stalled(&self, _group_id: GroupId, _is_stalled: bool) {}
 
+    /// Lets customers reach this device in the stall `group_id`, until its discovery stops.
+    fn accept_customers(&self, _group_id: GroupId) {}
+
+    /// Starts reaching the staff of the stall `group_id` as a customer, who lacks the group key. `addresses` are from its code.
+    fn start_visit(&self, _group_id: GroupId, _addresses: &[SocketAddr]) {}
+
+    /// Stops all traffic that [`Self::start_visit`] causes for the stall.
+    fn stop_visit(&self, _group_id: GroupId) {}
+
+    /// Sends a customer's frame to the staff of the stall `group_id` without blocking.
+    fn send_visit_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
+        self.send_frame(group_id, transmit)
+    }
+
     /// Lists addresses at which a newcomer can reach the group.
     fn list_invite_addresses(&self, _group_id: GroupId) -> Vec<SocketAddr> {
         Vec::new()

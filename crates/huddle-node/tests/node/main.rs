@@ -1,6 +1,7 @@
 //! The embedding API, with real files, threads and loopback sockets.
 
 mod closing;
+mod customers;
 mod directory;
 mod failed_ids;
 mod groups;

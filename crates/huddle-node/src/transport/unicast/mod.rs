@@ -1,5 +1,6 @@
 //! UDP unicast, for networks that drop multicast.
 
+mod customers;
 mod network;
 mod peers;
 
@@ -8,10 +9,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use huddle_types::{Destination, GroupId, Medium, Transmit};
+use huddle_types::{GroupId, Medium, Transmit};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
+use self::customers::CustomerTable;
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
 use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
@@ -30,6 +32,8 @@ const MAX_INVITE_ADDRESSES: usize = 4;
 pub(super) struct UnicastTransport {
     socket: Socket,
     networks: Mutex<BTreeMap<GroupId, Network>>,
+    /// The stalls that this device is paying as a customer.
+    visits: Mutex<BTreeMap<GroupId, Network>>,
     local_address: SocketAddr,
     /// The external interfaces on which the socket is reachable, if `local_address` is unspecified.
     interfaces: Mutex<Vec<Interface>>,
@@ -39,7 +43,7 @@ impl UnicastTransport {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::bind(address)?;
         let (local_address, networks, interfaces) = (socket.get_local_address()?, Mutex::default(), Mutex::default());
-        let transport = Self { socket, networks, local_address, interfaces };
+        let transport = Self { socket, networks, visits: Mutex::default(), local_address, interfaces };
         transport.refresh_interfaces()?;
         Ok(transport)
     }
@@ -99,8 +103,9 @@ impl UnicastTransport {
         None
     }
 
-    fn update_networks(&self, update: impl FnMut(&mut Network)) {
-        self.networks.lock().values_mut().for_each(update);
+    fn update_networks(&self, mut update: impl FnMut(&mut Network)) {
+        self.networks.lock().values_mut().for_each(&mut update);
+        self.visits.lock().values_mut().for_each(update);
     }
 }
 
@@ -110,17 +115,11 @@ impl Transport for UnicastTransport {
     }
 
     fn send_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
-        let datagram = [&[FRAME_PREFIX], &transmit.payload[..]].concat();
-        let networks = self.networks.lock();
-        let network = networks.get(&group_id).ok_or(io::ErrorKind::NotConnected)?;
-        let mut result = Ok(());
-        for address in network.peers.list_links() {
-            let peer = Destination::Peer(compute_peer_id(address));
-            if transmit.destination == Destination::Broadcast || transmit.destination == peer {
-                result = self.socket.send_datagram(address, &datagram).and(result);
-            }
-        }
-        result
+        self.networks.lock().get(&group_id).ok_or(io::ErrorKind::NotConnected)?.send_frame(&self.socket, transmit)
+    }
+
+    fn send_visit_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
+        self.visits.lock().get(&group_id).ok_or(io::ErrorKind::NotConnected)?.send_frame(&self.socket, transmit)
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
@@ -166,6 +165,23 @@ impl Transport for UnicastTransport {
         if let Some(mut network) = self.networks.lock().remove(&group_id) {
             network.update_cache();
         }
+    }
+
+    fn accept_customers(&self, group_id: GroupId) {
+        if let Some(network) = self.networks.lock().get_mut(&group_id) {
+            network.customers.get_or_insert_with(|| CustomerTable::new(group_id));
+        }
+    }
+
+    fn start_visit(&self, group_id: GroupId, addresses: &[SocketAddr]) {
+        let mut visits = self.visits.lock();
+        let network = visits.entry(group_id).or_insert_with(|| Network::for_customer(group_id));
+        network.add_addresses(addresses);
+        network.send_messages(&self.socket);
+    }
+
+    fn stop_visit(&self, group_id: GroupId) {
+        self.visits.lock().remove(&group_id);
     }
 
     fn store_addresses(&self, discovery: Discovery<'_>) {

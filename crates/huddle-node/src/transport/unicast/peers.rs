@@ -245,7 +245,7 @@ impl PeerTable {
 
     /// Selects the links to list for `receiver`. Up to half are the latest senders of frames, so that it finds the
     /// voters among many idle customers, and the others are random.
-    fn select_referrals(&self, receiver: SocketAddr) -> Vec<SocketAddr> {
+    pub fn select_referrals(&self, receiver: SocketAddr) -> Vec<SocketAddr> {
         let links = self.peers.iter().filter(|&(&address, peer)| peer.is_linked && address != receiver);
         let mut links: Vec<_> = links.map(|(&address, peer)| (peer.last_frame_at, address)).collect();
         links.sort_by_key(|&(last_frame_at, _)| Reverse(last_frame_at));

@@ -1,0 +1,421 @@
+//! The device as a customer of stalls whose ledgers it does not hold.
+//!
+//! Invariants:
+//! - An offset of a ticket is signed for one request only. Both are committed in one transaction before the request is sent.
+//! - A ticket's signed value is paid, returned or held by an unanswered request. Value returns in the transaction that
+//!   stores the receipt which proves it.
+//! - A stall with nothing unanswered has no timer, file or thread, and adds nothing to the cost of a frame or a purchase.
+
+mod exchange;
+mod funds;
+mod records;
+mod steps;
+mod tables;
+mod views;
+
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::time::Duration;
+
+use huddle_engine::{Error as EngineError, Request, SubmissionId, TicketStore};
+use huddle_types::{GroupId, Instant, MAX_AMOUNT, Name, PublicKey, PurchaseTerms, Rejection, StallCode, TopUp};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::exchange::Exchange;
+use self::funds::Funds;
+pub(crate) use self::records::{Order, Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
+pub(crate) use self::tables::CustomerTables;
+pub(crate) use self::views::{VisitReader, build_summary, list_purchases};
+use crate::context::Context;
+use crate::device::{CLOSED_REASON, Frame};
+use crate::device_store::{Durability, Row};
+use crate::error::{Error, Result};
+
+/// For how long a quiet exchange keeps listening, which saves the next purchase there a round trip and a search for refunds.
+const LISTEN_DURATION: Duration = Duration::from_secs(60);
+/// How many quiet exchanges do so.
+const MAX_LISTENING_COUNT: usize = 2;
+
+/// Runs the exchanges with the stalls at which something is unanswered.
+///
+/// The order of locks is this one, the tickets, the device store. No engine is called under any of them.
+#[derive(Default)]
+pub(crate) struct Customer {
+    state: Mutex<State>,
+    pub changes: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct State {
+    exchanges: BTreeMap<GroupId, Exchange>,
+    is_in_background: bool,
+    is_closed: bool,
+}
+
+fn build_argument_error(parameter: &'static str, reason: impl ToString) -> Error {
+    EngineError::InvalidArgument { parameter, reason: reason.to_string() }.into()
+}
+
+impl Order {
+    /// Checks `request`, a purchase or a transfer by the customer `name` at a stall whose founder is `till`.
+    pub fn new(request: Request, name: &str, till: PublicKey, is_independent: bool) -> Result<Self> {
+        let (payee, amount, reference, ticket, timeout_s) = match &request {
+            Request::Purchase { payee, amount, reference, ticket, timeout_s } => {
+                (payee, *amount, reference, *ticket, *timeout_s)
+            }
+            Request::Transfer { payee, amount, reference } => (payee, *amount, reference, None, None),
+            _ => return Err(Error::CustomerOnly),
+        };
+        let timeout_s = timeout_s.unwrap_or(Request::DEFAULT_PURCHASE_TIMEOUT_S);
+        let timeouts_s = Request::MIN_PURCHASE_TIMEOUT_S..=PurchaseTerms::MAX_TIMEOUT_S;
+        if *payee != till {
+            return Err(EngineError::Refused(Rejection::TicketRestricted.into()).into());
+        } else if !(1..=MAX_AMOUNT).contains(&amount) {
+            return Err(build_argument_error("amount", Rejection::InvalidAmount));
+        } else if !timeouts_s.contains(&timeout_s) {
+            let (min, max) = timeouts_s.into_inner();
+            return Err(build_argument_error("timeout_s", format!("expected {min} to {max} seconds, got {timeout_s}")));
+        }
+        let memo = reference.parse().map_err(|error| build_argument_error("reference", error))?;
+        let name = Name::parse_typed(name).map_err(|error| build_argument_error("name", error))?;
+        Ok(Self { request, amount, memo, name, ticket, timeout_s, is_independent })
+    }
+}
+
+impl State {
+    /// Returns the exchange with the visited stall `group_id`. A new one first looks for refunds.
+    fn get_exchange(&mut self, context: &Context, group_id: GroupId, now: Instant) -> Result<&mut Exchange> {
+        self.drop_quiet_exchanges(context, now, MAX_LISTENING_COUNT);
+        match self.exchanges.entry(group_id) {
+            Entry::Occupied(entry) => Ok(entry.into_mut()),
+            Entry::Vacant(entry) => {
+                let exchange = entry.insert(Exchange::start(context, group_id, now)?);
+                exchange.start_refresh(now, context.store.lock_tables().customer.get_purchases(group_id));
+                Ok(exchange)
+            }
+        }
+    }
+
+    /// Keeps at most `max_count` of the exchanges that only listen. One with an unanswered request stays, because a share of
+    /// its stall restarts its retries.
+    fn drop_quiet_exchanges(&mut self, context: &Context, now: Instant, max_count: usize) {
+        let tables = context.store.lock_tables();
+        let is_droppable = |id, exchange: &Exchange| exchange.is_quiet() && !tables.customer.open_stalls.contains(id);
+        let quiet = self.exchanges.iter().filter(|(id, exchange)| is_droppable(id, exchange));
+        let mut quiet = Vec::from_iter(quiet.map(|(&group_id, exchange)| (now - exchange.used_at, group_id)));
+        quiet.sort_unstable();
+        for (index, (age, group_id)) in quiet.into_iter().enumerate() {
+            if index >= max_count || age >= LISTEN_DURATION {
+                self.exchanges.remove(&group_id);
+            }
+        }
+    }
+}
+
+impl Customer {
+    /// Resumes the purchases that a restart interrupted.
+    pub fn resume_purchases(&self, context: &Context) {
+        let group_ids = context.store.lock_tables().customer.open_stalls.clone();
+        for group_id in group_ids {
+            if let Err(error) =
+                self.update_stall(context, group_id, |state, now| state.get_exchange(context, group_id, now).map(drop))
+            {
+                tracing::warn!(%error, %group_id, "failed to resume the purchases at a stall");
+            }
+        }
+    }
+
+    pub fn handle_frames(&self, context: &Context, frames: &[Frame]) {
+        self.advance_exchanges(context, |exchange, _| exchange.handle_frames(frames));
+    }
+
+    pub fn handle_timeout(&self, context: &Context) {
+        self.advance_exchanges(context, |exchange, now| exchange.get_deadline().is_some_and(|time| time <= now));
+    }
+
+    /// Makes the device silent, or retries everything that is unanswered.
+    pub fn set_background(&self, context: &Context, is_in_background: bool) {
+        let mut state = self.state.lock();
+        state.is_in_background = is_in_background;
+        state.exchanges.values_mut().for_each(|exchange| exchange.stop_discovery(context));
+        drop(state);
+        self.advance_exchanges(context, |exchange, now| {
+            exchange.restart_retries(now);
+            true
+        });
+    }
+
+    pub fn close(&self, context: &Context) {
+        let closed = std::mem::replace(&mut *self.state.lock(), State { is_closed: true, ..State::default() });
+        closed.exchanges.into_values().for_each(|mut exchange| exchange.stop_discovery(context));
+        self.changes.send_replace(());
+    }
+
+    /// Passes each exchange to `handle_input`, and advances those for which it returns true.
+    fn advance_exchanges(&self, context: &Context, handle_input: impl Fn(&mut Exchange, Instant) -> bool) {
+        let state = &mut *self.state.lock();
+        if state.is_in_background || state.exchanges.is_empty() {
+            return;
+        }
+        let now = context.environment.read_monotonic();
+        for exchange in state.exchanges.values_mut() {
+            if handle_input(exchange, now) && exchange.advance(context, now) {
+                self.changes.send_replace(());
+            }
+            exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
+        }
+        state.drop_quiet_exchanges(context, now, MAX_LISTENING_COUNT);
+    }
+
+    /// Runs a client's `command` for the stall `group_id`, which ends a sleep, and then advances that stall's exchange.
+    fn update_stall(
+        &self,
+        context: &Context,
+        group_id: GroupId,
+        command: impl FnOnce(&mut State, Instant) -> Result<()>,
+    ) -> Result<()> {
+        let mut state = self.state.lock();
+        if state.is_closed {
+            return Err(Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() });
+        }
+        let was_in_background = std::mem::take(&mut state.is_in_background);
+        let result = command(&mut state, context.environment.read_monotonic());
+        if let Some(exchange) = state.exchanges.get_mut(&group_id) {
+            exchange.advance(context, context.environment.read_monotonic());
+            exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
+        }
+        drop(state);
+        if was_in_background {
+            self.set_background(context, false);
+        }
+        self.changes.send_replace(());
+        result
+    }
+
+    /// Records that the device has scanned `code`, which must be verified.
+    pub fn open_visit(&self, context: &Context, code: &StallCode) -> Result<()> {
+        let group_id = code.genesis.compute_group_id();
+        self.update_stall(context, group_id, |state, _| {
+            record_code(state, context, group_id, code);
+            context.store.merge_rows([], Durability::Synced)
+        })
+    }
+
+    /// Stores the purchase `id`, unless it is stored, and pays once the stall answers. `code` must be verified.
+    /// `is_new_id` says that no other device can have used `id`.
+    pub fn submit_purchase(
+        &self,
+        context: &Context,
+        code: &StallCode,
+        id: &SubmissionId,
+        order: Order,
+        is_new_id: bool,
+    ) -> Result<()> {
+        let group_id = code.genesis.compute_group_id();
+        self.update_stall(context, group_id, |state, now| {
+            context.tickets.check_available()?;
+            if VisitReader::check_repetition(context, group_id, id, &order.request)? {
+                if context.store.lock_tables().customer.open_stalls.contains(&group_id) {
+                    record_code(state, context, group_id, code);
+                    state.get_exchange(context, group_id, now)?.restart_retries(now);
+                }
+                return Ok(());
+            }
+            if let Some(vendor) = &code.genesis.extension.vendor {
+                check_other_visits(context, vendor.key, group_id, id, is_new_id)?;
+            }
+            let is_covered = check_funds(context, code, group_id, &order)?;
+            record_code(state, context, group_id, code);
+            let exchange = state.get_exchange(context, group_id, now)?;
+            let tables = context.store.lock_tables();
+            let purchases = tables.customer.get_purchases(group_id);
+            if !is_covered {
+                exchange.start_refresh(now, purchases);
+            }
+            let (submitted_ms, sequence) = (context.read_wall_clock(), tables.customer.get_next_sequence());
+            let attempts = purchases.iter_unsigned().filter(|each| !each.order.is_independent && !order.is_independent);
+            let mut records = Vec::from_iter(attempts.map(|each| each.withdraw(Rejection::Superseded, submitted_ms)));
+            drop(tables);
+            if !order.is_independent {
+                exchange.restart_retries(now);
+            }
+            exchange.send_hello(context, now);
+            records.push(PurchaseRecord {
+                id: id.clone(),
+                sequence,
+                order,
+                submitted_ms,
+                progress: Progress::Unsigned,
+            });
+            commit_submission(context, records.into_iter().map(|record| Row::Purchase(group_id, Box::new(record))))
+        })
+    }
+
+    /// Stores `top_up` under `id`. It can be spent once its stall has said what is left of it.
+    pub fn submit_top_up(&self, context: &Context, id: &SubmissionId, top_up: &TopUp) -> Result<()> {
+        let group_id = top_up.group;
+        self.update_stall(context, group_id, |state, now| {
+            if !VisitReader::check_repetition(context, group_id, id, &Request::TopUp { top_up: top_up.clone() })? {
+                check_top_up(context, top_up)?;
+                let record =
+                    TopUpRecord { id: id.clone(), top_up: top_up.clone(), is_confirmed: false, foreign_use: None };
+                commit_submission(context, [Row::TopUp(Box::new(record))])?;
+            }
+            refresh_stall(state, context, group_id, now)
+        })
+    }
+
+    /// Asks the stall `group_id` for its refunds and for the results that are missing.
+    pub fn refresh_stall(&self, context: &Context, group_id: GroupId) -> Result<()> {
+        self.update_stall(context, group_id, |state, now| refresh_stall(state, context, group_id, now))
+    }
+
+    /// Withdraws the unsigned purchases at `group_id`, and gives the visit `visit_state`. Signed ones still get their results.
+    pub fn end_visit(&self, context: &Context, group_id: GroupId, visit_state: VisitState) -> Result<()> {
+        self.update_stall(context, group_id, |_, _| {
+            let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
+            let withdraw =
+                |each: &PurchaseRecord| Row::Purchase(group_id, Box::new(each.withdraw(Rejection::NotMember, now_ms)));
+            let mut rows = Vec::from_iter(tables.customer.get_purchases(group_id).iter_unsigned().map(withdraw));
+            rows.extend(tables.build_visit_row(group_id, |visit| visit.state = visit_state));
+            drop(tables);
+            context.store.commit_rows(&rows)
+        })
+    }
+
+    /// Returns the queries on the visited stall `group_id`.
+    pub fn read_visit<T>(
+        &self,
+        context: &Context,
+        group_id: GroupId,
+        query: impl FnOnce(&VisitReader) -> Result<T>,
+    ) -> Result<T> {
+        let (state, now) = (self.state.lock(), context.environment.read_monotonic());
+        if state.is_closed {
+            return Err(Error::GroupUnavailable { group_id, reason: CLOSED_REASON.to_owned() });
+        }
+        let (exchange, tickets) = (state.exchanges.get(&group_id), context.tickets.list_tickets());
+        let (is_refreshing, is_refreshed) = exchange.map_or((false, false), |each| each.get_refresh_state(now));
+        let tables = context.store.lock_tables();
+        query(&VisitReader {
+            group_id,
+            visit: tables.customer.visits.get(&group_id).ok_or(Error::UnknownGroup(group_id))?,
+            purchases: tables.customer.get_purchases(group_id),
+            tickets: &tickets,
+            device_key: &context.secret_key,
+            is_stall_heard: exchange.is_some_and(|each| each.is_stall_heard(now)),
+            is_refreshing,
+            is_refreshed,
+            may_lack_purchases: tables.is_key_imported(),
+        })
+    }
+}
+
+fn refresh_stall(state: &mut State, context: &Context, group_id: GroupId, now: Instant) -> Result<()> {
+    let exchange = state.get_exchange(context, group_id, now)?;
+    exchange.start_refresh(now, context.store.lock_tables().customer.get_purchases(group_id));
+    exchange.restart_retries(now);
+    Ok(())
+}
+
+/// Opens the visit of `code`, and keeps `code` unless the stored one pins a later roster under the vendor's signature.
+/// The next commit makes that durable.
+fn record_code(state: &mut State, context: &Context, group_id: GroupId, code: &StallCode) {
+    let tables = context.store.lock_tables();
+    let stored = tables.customer.visits.get(&group_id);
+    let kept_code = stored.map(|visit| &visit.code).filter(|kept| kept.signature.is_some() && kept.epoch > code.epoch);
+    let code = StallCode { addresses: code.addresses.clone(), ..kept_code.unwrap_or(code).clone() };
+    if stored.is_some_and(|visit| visit.code != code) {
+        state.exchanges.remove(&group_id).into_iter().for_each(|mut exchange| exchange.stop_discovery(context));
+    }
+    let row = match stored {
+        Some(_) => tables.build_visit_row(group_id, |visit| {
+            // An unsigned pin may be an impostor's, and so may every roster that descends from it.
+            if code.signature.is_none() && visit.code.exchange_key != code.exchange_key {
+                visit.roster = None;
+            }
+            (visit.code, visit.state) = (code, VisitState::Open);
+        }),
+        None => Some(Row::Visit(
+            group_id,
+            Box::new(VisitRecord { revision: 0, code, roster: None, state: VisitState::Open }),
+        )),
+    };
+    drop(tables);
+    context.store.stage_rows(row);
+}
+
+/// Commits the `rows` of a new submission. Only a full disk shows that a failed commit has stored nothing.
+fn commit_submission(context: &Context, rows: impl IntoIterator<Item = Row>) -> Result<()> {
+    context.store.commit_rows(&Vec::from_iter(rows)).map_err(|error| match error {
+        Error::File { cause, .. } if cause.kind() == std::io::ErrorKind::StorageFull => {
+            EngineError::from(huddle_store::StoreError::DiskFull).into()
+        }
+        _ => EngineError::NotSynced.into(),
+    })
+}
+
+/// Returns whether the device's funds cover `order`, and fails if no answer of the stall can change that they do not.
+fn check_funds(context: &Context, code: &StallCode, group_id: GroupId, order: &Order) -> Result<bool> {
+    let (genesis, mut tickets) = (&code.genesis, context.tickets.list_tickets());
+    tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
+    let tables = context.store.lock_tables();
+    let purchases = tables.customer.get_purchases(group_id);
+    if let Some(key) = order.ticket.filter(|&key| tickets.iter().all(|held| held.bearer.ticket.key != key)) {
+        return Err(build_argument_error(
+            "ticket",
+            format!("this device holds no ticket {key} that this group accepts"),
+        ));
+    } else if tickets.is_empty() && purchases.top_ups.is_empty() {
+        return Err(crate::node::build_no_ticket_error(genesis).into());
+    }
+    let may_gain_funds = purchases.has_refundable_value()
+        || purchases.iter_open().any(|record| record.get_request().is_some())
+        || purchases.top_ups.values().any(|record| record.foreign_use.is_none());
+    match Funds::new(genesis, purchases, &tickets).take_draws(order) {
+        Ok(_) => Ok(true),
+        Err(error) if may_gain_funds && error.get_code() != Rejection::DrawLimitExceeded.get_code() => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn check_top_up(context: &Context, top_up: &TopUp) -> Result<()> {
+    let tables = context.store.lock_tables();
+    let genesis = &tables.customer.visits[&top_up.group].code.genesis;
+    top_up.check_currency(&genesis.currency).map_err(|reason| build_argument_error("top_up", reason))?;
+    let ((source, grant), deposit) = (top_up.to_source(), &top_up.deposit);
+    let is_valid = deposit.payee == context.secret_key.get_public_key()
+        && grant.verify(genesis, &top_up.group, &source, &*context.environment.get_verifier());
+    let is_used = tables.customer.get_purchases(top_up.group).top_ups.contains_key(&deposit.signed_total.series);
+    match (is_valid, is_used) {
+        (false, _) => Err(EngineError::Refused(Rejection::InvalidDeposit.into()).into()),
+        (true, true) => Err(EngineError::Refused(Rejection::DepositUsed.into()).into()),
+        (true, false) => Ok(()),
+    }
+}
+
+/// Refuses the new purchase `id` at `group_id` if another visited stall of `vendor` has a pending purchase, or may have been
+/// paid under `id`. No order spans both stalls, so only the customer can decide to pay again.
+pub(crate) fn check_other_visits(
+    context: &Context,
+    vendor: PublicKey,
+    group_id: GroupId,
+    id: &SubmissionId,
+    is_new_id: bool,
+) -> Result<()> {
+    let tables = context.store.lock_tables();
+    let find_state = |other_id: GroupId| {
+        let visit = tables.customer.visits.get(&other_id).filter(|_| other_id != group_id)?;
+        (visit.code.genesis.extension.vendor.as_ref()?.key == vendor).then_some(visit.state)
+    };
+    let mut open_stalls = tables.customer.open_stalls.iter().copied();
+    if let Some(other_id) = open_stalls.find(|&other_id| find_state(other_id) == Some(VisitState::Open)) {
+        return Err(EngineError::PurchasePending(other_id).into());
+    }
+    let paid = tables.customer.iter_purchases_with_id(id).filter(|(_, record)| record.may_be_paid());
+    let unsynced = tables.iter_unsynced_visits().filter(|_| !is_new_id);
+    match paid.map(|(other_id, _)| other_id).chain(unsynced).find(|&other_id| find_state(other_id).is_some()) {
+        Some(other_id) => Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: other_id }),
+        None => Ok(()),
+    }
+}

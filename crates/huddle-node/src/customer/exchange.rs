@@ -1,0 +1,271 @@
+//! Runs one stall's [`Visit`], and commits what it must not send or show before it is durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use huddle_customer::{Output, StallState, Visit, VisitConfig};
+use huddle_engine::{Error as EngineError, SubmissionId, TicketStore};
+use huddle_types::{Amount, GroupId, Instant, PaymentSource, Position, SaleId, SaleResult};
+
+use super::records::{Progress, PurchaseRecord};
+use super::steps::{Step, get_remaining_time};
+use super::tables::StallPurchases;
+use crate::context::Context;
+use crate::device::Frame;
+use crate::device_store::Row;
+use crate::error::Result;
+
+/// Time between attempts to commit after a storage fault.
+const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How many sales are asked for their refunds at a time, newest first.
+const REFUND_BATCH_COUNT: usize = 8;
+/// For how long clients wait for a refresh, and for how long its result counts as current.
+pub(super) const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The search for refunds that the device has not heard of.
+#[derive(Default)]
+struct Refresh {
+    /// The sources whose status is outstanding.
+    sources: BTreeSet<PaymentSource>,
+    /// For each source with a refund: what the stall says is paid, and the position below which sales are yet to be asked.
+    searches: BTreeMap<PaymentSource, (Amount, Position)>,
+    /// The sales whose refunds are outstanding.
+    sales: BTreeSet<SaleId>,
+}
+
+/// The volatile state of one stall. Dropping it loses nothing.
+pub(super) struct Exchange {
+    group_id: GroupId,
+    visit: Visit,
+    /// The purchase of each request that `visit` asks about.
+    ids: BTreeMap<SaleId, SubmissionId>,
+    /// Not committed yet.
+    outputs: Vec<Output>,
+    refresh: Option<Refresh>,
+    /// When the running refresh started, or the last one ended.
+    refreshed_at: Option<Instant>,
+    commit_retry_at: Option<Instant>,
+    /// When the next unsigned purchase lapses.
+    lapse_at: Option<Instant>,
+    is_discovering: bool,
+    /// When a client last used it, or a purchase last changed.
+    pub used_at: Instant,
+}
+
+impl Exchange {
+    /// Starts from the stored visit of `group_id`, and asks for the results of its unanswered requests.
+    pub fn start(context: &Context, group_id: GroupId, now: Instant) -> Result<Self> {
+        context.tickets.check_available()?;
+        let tickets = context.tickets.list_tickets();
+        let tables = context.store.lock_tables();
+        let (record, properties) = (&tables.customer.visits[&group_id], context.transport.get_properties());
+        let revocations = tickets.into_iter().filter_map(|held| held.revocation);
+        let config = VisitConfig {
+            code: record.code.clone(),
+            roster: record.roster.clone(),
+            revocations: revocations.filter(|revocation| revocation.issuer == record.code.genesis.issuer).collect(),
+            medium: properties.medium,
+            max_payload_bytes: properties.max_payload_bytes,
+            seed: context.environment.generate_seed(),
+            verifier: context.environment.get_verifier(),
+        };
+        let visit = Visit::new(config).map_err(|error| EngineError::InvalidInvite(error.to_string()))?;
+        let (ids, outputs, refresh, refreshed_at, commit_retry_at, lapse_at) = Default::default();
+        let mut exchange = Self {
+            group_id,
+            visit,
+            ids,
+            outputs,
+            refresh,
+            refreshed_at,
+            commit_retry_at,
+            lapse_at,
+            is_discovering: false,
+            used_at: now,
+        };
+        tables.customer.get_purchases(group_id).iter_open().for_each(|record| _ = exchange.ask_for_result(now, record));
+        Ok(exchange)
+    }
+
+    fn ask_for_result(&mut self, now: Instant, record: &PurchaseRecord) -> Option<SaleId> {
+        let request = record.get_request()?;
+        let sale_id = request.terms.compute_sale_id(&self.group_id);
+        self.ids.insert(sale_id, record.id.clone());
+        self.visit.resume_request(now, request.clone());
+        Some(sale_id)
+    }
+
+    /// Retries everything at once, because a client has asked.
+    pub fn restart_retries(&mut self, now: Instant) {
+        self.visit.restart_retries(now);
+        self.used_at = now;
+    }
+
+    /// Asks the stall for the refunds of `purchases`, and for what is left of each new top-up.
+    pub fn start_refresh(&mut self, now: Instant, purchases: &StallPurchases) {
+        let paid = purchases.source_uses.iter().filter(|(_, used)| used.paid > 0).map(|(&source, _)| source);
+        let new_top_ups = purchases.top_ups.values().filter(|record| record.foreign_use.is_none());
+        for source in paid.chain(new_top_ups.map(|record| record.top_up.to_source().0)) {
+            self.refresh.get_or_insert_default().sources.insert(source);
+            self.visit.query_source(now, source);
+        }
+        self.refreshed_at = Some(now);
+    }
+
+    /// Returns whether a refresh has started within [`REFRESH_TIMEOUT`] and is running, and whether one has ended within it.
+    pub fn get_refresh_state(&self, now: Instant) -> (bool, bool) {
+        let is_recent = self.refreshed_at.is_some_and(|time| now - time < REFRESH_TIMEOUT);
+        (is_recent && self.refresh.is_some(), is_recent && self.refresh.is_none())
+    }
+
+    pub fn is_stall_heard(&self, now: Instant) -> bool {
+        self.visit.get_stall_state(now) != StallState::Unheard
+    }
+
+    /// Returns whether it has nothing to send or commit, now or later.
+    pub fn is_quiet(&self) -> bool {
+        self.get_deadline().is_none()
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        [self.visit.poll_timeout(), self.commit_retry_at.or(self.lapse_at)].into_iter().flatten().min()
+    }
+
+    /// Returns whether one of `frames` is this stall's.
+    pub fn handle_frames(&mut self, frames: &[Frame]) -> bool {
+        let mut handle_frame =
+            |frame: &Frame| self.visit.handle_datagram(frame.arrival_time, frame.source, frame.payload);
+        frames.iter().filter(|frame| handle_frame(frame)).count() > 0
+    }
+
+    /// Looks for the stall before a new purchase is durable. That gives nothing of the purchase away.
+    pub fn send_hello(&mut self, context: &Context, now: Instant) {
+        self.visit.set_waiting(now, true);
+        self.send_datagrams(context, now);
+    }
+
+    /// Commits what is due, then sends. Returns whether anything changed that clients can see.
+    pub fn advance(&mut self, context: &Context, now: Instant) -> bool {
+        self.outputs.extend(std::iter::from_fn(|| self.visit.poll_output()));
+        let mut has_changed = false;
+        if self.commit_retry_at.is_none_or(|time| time <= now) {
+            let result = self.commit_outputs(context, now).and_then(|is_stored| {
+                has_changed = is_stored;
+                self.commit_purchases(context, now)
+            });
+            self.commit_retry_at = result.is_err().then(|| now + COMMIT_RETRY_INTERVAL);
+            has_changed |=
+                result.inspect_err(|error| tracing::warn!(%error, "failed to store a purchase")).unwrap_or(false);
+        }
+        let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
+        let unsigned = tables.customer.get_purchases(self.group_id).iter_unsigned();
+        self.lapse_at = unsigned.map(|record| now + get_remaining_time(record, now_ms)).min();
+        drop(tables);
+        self.visit.set_waiting(now, self.lapse_at.is_some());
+        if has_changed {
+            self.used_at = now;
+        }
+        self.send_datagrams(context, now);
+        has_changed
+    }
+
+    fn commit_step(&self, context: &Context, plan: impl FnOnce(Step) -> Vec<Row>) -> Result<Vec<Row>> {
+        let (group_id, now_ms) = (self.group_id, context.read_wall_clock());
+        context.tickets.commit_with_usage(|tables, tickets| plan(Step { group_id, tables, tickets, now_ms }))
+    }
+
+    fn commit_outputs(&mut self, context: &Context, now: Instant) -> Result<bool> {
+        if self.outputs.is_empty() {
+            return Ok(false);
+        }
+        self.commit_step(context, |step| step.store_outputs(&self.outputs, &self.ids))?;
+        let mut refresh = self.refresh.take();
+        for output in std::mem::take(&mut self.outputs) {
+            match (output, &mut refresh) {
+                (Output::Answered { id, .. }, refresh) => {
+                    self.ids.remove(&id);
+                    refresh.iter_mut().for_each(|refresh| _ = refresh.sales.remove(&id));
+                }
+                (Output::SourceStatus { source, status }, Some(refresh)) => {
+                    refresh.sources.remove(&source);
+                    refresh.searches.insert(source, (status.net_drawn, Position::MAX));
+                }
+                _ => {}
+            }
+        }
+        if let Some(refresh) = refresh {
+            self.continue_refresh(now, refresh, context.store.lock_tables().customer.get_purchases(self.group_id));
+        }
+        Ok(true)
+    }
+
+    /// Asks for the refunds of further sales, until this device's sum for each source is the stall's.
+    fn continue_refresh(&mut self, now: Instant, mut refresh: Refresh, purchases: &StallPurchases) {
+        while refresh.sales.is_empty()
+            && let Some((source, (net_drawn, end))) = refresh.searches.pop_first()
+        {
+            let top_up = purchases.top_ups.values().find(|record| record.top_up.to_source().0 == source);
+            let foreign_drawn = top_up.and_then(|record| record.foreign_use).map_or(0, |used| used.net_drawn);
+            let used = purchases.get_source_use(&source);
+            // The stall's sum may include the held value, which would hide a refund.
+            if used.paid + used.held + foreign_drawn <= net_drawn {
+                continue;
+            }
+            let is_refundable = |(_, record): &(&Position, &PurchaseRecord)| {
+                matches!(record.get_result(), Some(SaleResult::Applied { refunded, .. }) if refunded < record.order.amount)
+                    && record
+                        .get_request()
+                        .is_some_and(|each| each.terms.draws.iter().any(|draw| draw.source == source))
+            };
+            let sales = purchases.by_position.range(..end).rev().map(|(position, id)| (position, &purchases.by_id[id]));
+            for (&position, record) in sales.filter(is_refundable).take(REFUND_BATCH_COUNT) {
+                refresh.sales.extend(self.ask_for_result(now, record));
+                refresh.searches.insert(source, (net_drawn, position));
+            }
+        }
+        if refresh.sources.is_empty() && refresh.sales.is_empty() {
+            self.refreshed_at = Some(now);
+        } else {
+            self.refresh = Some(refresh);
+        }
+    }
+
+    fn commit_purchases(&mut self, context: &Context, now: Instant) -> Result<bool> {
+        // The previous commit took time, and a purchase must be signed only while the stall is present.
+        let state = self.visit.get_stall_state(now.max(context.environment.read_monotonic()));
+        let is_waiting =
+            context.store.lock_tables().customer.get_purchases(self.group_id).iter_unsigned().next().is_some();
+        if !is_waiting && state != StallState::Dissolved {
+            return Ok(false);
+        }
+        let may_gain_funds = self.refresh.is_some();
+        let rows = self.commit_step(context, |step| step.sign_purchases(state, &context.secret_key, may_gain_funds))?;
+        for row in &rows {
+            if let Row::Purchase(_, record) = row
+                && let Progress::Signed { request, .. } = &record.progress
+            {
+                self.ids.insert(request.terms.compute_sale_id(&self.group_id), record.id.clone());
+                self.visit.submit_request(now, request.clone());
+            }
+        }
+        Ok(!rows.is_empty())
+    }
+
+    fn send_datagrams(&mut self, context: &Context, now: Instant) {
+        if self.visit.poll_timeout().is_some() && !std::mem::replace(&mut self.is_discovering, true) {
+            context.transport.start_visit(self.group_id, &self.visit.get_code().addresses);
+        }
+        while let Some(transmit) = self.visit.poll_transmit(now) {
+            context.record_transmission(&transmit, context.transport.send_visit_frame(self.group_id, &transmit));
+        }
+        if self.visit.poll_timeout().is_none() {
+            self.stop_discovery(context);
+        }
+    }
+
+    pub fn stop_discovery(&mut self, context: &Context) {
+        if std::mem::take(&mut self.is_discovering) {
+            context.transport.stop_visit(self.group_id);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What the device store holds of the stalls that the device has visited. The encodings are stored.
+
+use huddle_customer::TrustedRoster;
+use huddle_engine::{Request, SubmissionId};
+use huddle_types::{
+    Amount, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult, StallCode, TimestampMs,
+    TopUp,
+};
+use serde::{Deserialize, Serialize};
+
+/// A stall whose code the device has scanned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct VisitRecord {
+    /// Rises with each change, and decides between two copies.
+    pub revision: u64,
+    /// The code with the latest pin.
+    pub code: StallCode,
+    pub roster: Option<TrustedRoster>,
+    pub state: VisitState,
+}
+
+/// The device's relation to a stall. Scanning its code again makes it `Open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum VisitState {
+    Open,
+    /// The stall has said so, without a signature.
+    Dissolved,
+    /// Its unanswered purchases no longer keep the device from paying at the vendor's other stalls.
+    Left,
+    /// Like `Left`, and the stall is not listed.
+    Deleted,
+}
+
+/// One id at one stall.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PurchaseRecord {
+    pub id: SubmissionId,
+    /// Orders the device's purchases at all stalls.
+    pub sequence: u64,
+    pub order: Order,
+    pub submitted_ms: TimestampMs,
+    pub progress: Progress,
+}
+
+/// What a client asked to pay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Order {
+    /// The client's form of the fields below.
+    pub request: Request,
+    pub amount: Amount,
+    pub memo: Memo,
+    pub name: Name,
+    /// The only ticket to draw on.
+    pub ticket: Option<PublicKey>,
+    pub timeout_s: u32,
+    /// Whether it is no second attempt of another purchase, and no other is one of it.
+    pub is_independent: bool,
+}
+
+/// ```text
+/// Unsigned ---> Signed ---> Answered
+///     +-------> Withdrawn
+/// ```
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    /// It holds no value, and nothing of it has left the device.
+    Unsigned,
+    /// This device will never sign it.
+    Withdrawn { reason: Rejection, at_ms: TimestampMs },
+    /// It holds its amount. Its record, if it gets one, is at `min_position` or later.
+    Signed { request: SaleRequest, min_position: Position },
+    /// Only the refunded amount of `result` still changes.
+    Answered { result: SaleResult, receipt: Box<SaleReceipt>, at_ms: TimestampMs },
+}
+
+impl PurchaseRecord {
+    /// Returns whether the device is still working toward a result.
+    pub fn is_open(&self) -> bool {
+        matches!(self.progress, Progress::Unsigned | Progress::Signed { .. })
+    }
+
+    pub fn get_request(&self) -> Option<&SaleRequest> {
+        match &self.progress {
+            Progress::Signed { request, .. } => Some(request),
+            Progress::Answered { receipt, .. } => Some(&receipt.request),
+            Progress::Unsigned | Progress::Withdrawn { .. } => None,
+        }
+    }
+
+    pub fn get_result(&self) -> Option<SaleResult> {
+        if let Progress::Answered { result, .. } = self.progress { Some(result) } else { None }
+    }
+
+    /// Returns the position of the record that decided the purchase, and why that rejected it.
+    pub fn get_outcome(&self) -> Option<(Position, Option<Rejection>)> {
+        match self.get_result()? {
+            SaleResult::Applied { position, .. } => Some((position, None)),
+            SaleResult::Rejected { position, reason } => Some((position, Some(reason))),
+            SaleResult::Repeated { position, rejection } => Some((position, rejection)),
+            SaleResult::NeverOrdered => None,
+        }
+    }
+
+    /// Returns how much of the signed value is back with its sources.
+    pub fn get_returned_amount(&self) -> Amount {
+        self.get_result().map_or(0, |result| result.get_returned_amount(self.order.amount))
+    }
+
+    /// Returns whether the purchase is paid or may turn out to be, here or by another device of the key.
+    pub fn may_be_paid(&self) -> bool {
+        match self.progress {
+            Progress::Unsigned | Progress::Signed { .. } => true,
+            Progress::Withdrawn { reason, .. } => reason == Rejection::StoreRestored,
+            Progress::Answered { .. } => matches!(self.get_outcome(), Some((_, None))),
+        }
+    }
+
+    /// Returns a value that rises with each change.
+    pub fn get_rank(&self) -> (u8, Amount) {
+        match self.progress {
+            Progress::Unsigned => (0, 0),
+            Progress::Withdrawn { .. } => (1, 0),
+            Progress::Signed { .. } => (2, 0),
+            Progress::Answered { .. } => (3, self.get_returned_amount()),
+        }
+    }
+
+    pub fn withdraw(&self, reason: Rejection, at_ms: TimestampMs) -> Self {
+        Self { progress: Progress::Withdrawn { reason, at_ms }, ..self.clone() }
+    }
+}
+
+/// A top-up, which is a ticket that one stall accepts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TopUpRecord {
+    pub id: SubmissionId,
+    pub top_up: TopUp,
+    /// Whether the stall has answered a device of the key about it.
+    pub is_confirmed: bool,
+    /// What other devices of the key have drawn. Nothing is drawn until the stall has told that.
+    pub foreign_use: Option<ForeignUse>,
+}
+
+/// The draws on a top-up that this device has not made.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ForeignUse {
+    pub next_offset: Amount,
+    pub net_drawn: Amount,
+}

@@ -1,0 +1,192 @@
+//! The two transactions that move value: signing purchases, and storing their answers.
+//!
+//! Each function only plans. It changes a copy of the tickets and returns rows, which the caller commits together.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use huddle_customer::{Output, StallState};
+use huddle_engine::{HeldTicket, SubmissionId};
+use huddle_types::{
+    Amount, GroupId, Hash, PaymentSource, PublicKey, PurchaseTag, Rejection, SaleId, SaleRequest, SaleTerms, SecretKey,
+    TimestampMs,
+};
+
+use super::funds::Funds;
+use super::records::{ForeignUse, Progress, PurchaseRecord, TopUpRecord, VisitState};
+use crate::device_store::{Row, Tables};
+
+/// What both steps read.
+pub(super) struct Step<'a> {
+    pub group_id: GroupId,
+    pub tables: &'a Tables,
+    pub tickets: &'a mut Vec<HeldTicket>,
+    pub now_ms: TimestampMs,
+}
+
+/// Returns the time until `record` lapses at the wall-clock time `now_ms`. A clock that was set back uses it up too.
+pub(super) fn get_remaining_time(record: &PurchaseRecord, now_ms: TimestampMs) -> Duration {
+    let elapsed = Duration::from_millis(now_ms.abs_diff(record.submitted_ms));
+    Duration::from_secs(record.order.timeout_s.into()).saturating_sub(elapsed)
+}
+
+/// Returns the tag of `id`, which every device of the key computes alike and nobody else can.
+fn compute_tag(device_key: &SecretKey, id: &SubmissionId) -> PurchaseTag {
+    let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", id));
+    PurchaseTag(Hash::compute("huddle/purchase-tag", &signature).truncate())
+}
+
+/// Returns the key that signs the draws on `source`, if the device has it.
+pub(crate) fn find_source_key(
+    source: &PaymentSource,
+    device_key: &SecretKey,
+    tickets: &[HeldTicket],
+) -> Option<SecretKey> {
+    match source {
+        PaymentSource::TopUp { .. } => Some(device_key.clone()),
+        PaymentSource::Ticket(key) => {
+            tickets.iter().find(|held| held.bearer.ticket.key == *key).map(|held| held.bearer.seed.to_secret_key())
+        }
+    }
+}
+
+impl Step<'_> {
+    fn build_row(&self, record: PurchaseRecord) -> Row {
+        Row::Purchase(self.group_id, Box::new(record))
+    }
+
+    /// Stores `outputs`, and gives back the value that they return. `ids` names the purchase of each request.
+    pub fn store_outputs(self, outputs: &[Output], ids: &BTreeMap<SaleId, SubmissionId>) -> Vec<Row> {
+        let purchases = self.tables.customer.get_purchases(self.group_id);
+        let (mut rows, mut answered, mut returns) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for output in outputs {
+            match output {
+                Output::Roster(roster) => rows.extend(self.tables.build_visit_row(self.group_id, |visit| {
+                    visit.roster = Some(roster.clone());
+                })),
+                Output::Answered { id, result, receipt } => {
+                    let Some(earlier) = ids.get(id).map(|id| answered.get(id).unwrap_or(&purchases.by_id[id])) else {
+                        continue;
+                    };
+                    // The first result stands, whatever a stall that has lost its log says later.
+                    if earlier.get_result().is_some_and(|known| known == *result || !result.implies(&known)) {
+                        continue;
+                    }
+                    let at_ms =
+                        if let Progress::Answered { at_ms, .. } = earlier.progress { at_ms } else { self.now_ms };
+                    let progress = Progress::Answered { result: *result, receipt: receipt.clone(), at_ms };
+                    let (record, terms) = (PurchaseRecord { progress, ..earlier.clone() }, &receipt.request.terms);
+                    let [old_parts, new_parts] =
+                        [earlier, &record].map(|each| terms.split_refunds(each.get_returned_amount()));
+                    for ((draw, old_part), new_part) in terms.draws.iter().zip(old_parts).zip(new_parts) {
+                        if let PaymentSource::Ticket(key) = draw.source {
+                            *returns.entry(key).or_default() += new_part - old_part;
+                        }
+                    }
+                    if earlier.is_open() && record.may_be_paid() {
+                        rows.extend(self.refuse_second_attempts(&record));
+                    }
+                    answered.insert(record.id.clone(), record);
+                }
+                Output::SourceStatus { source: source @ PaymentSource::TopUp { series, .. }, status } => {
+                    let Some(record) = purchases.top_ups.get(series).filter(|each| each.foreign_use.is_none()) else {
+                        continue;
+                    };
+                    let used = purchases.get_source_use(source);
+                    let net_drawn = status.net_drawn.saturating_sub(used.paid + used.held);
+                    let foreign_use = Some(ForeignUse { next_offset: status.next_offset, net_drawn });
+                    rows.push(Row::TopUp(Box::new(TopUpRecord { foreign_use, is_confirmed: true, ..record.clone() })));
+                }
+                _ => {}
+            }
+        }
+        rows.extend(answered.into_values().map(|record| self.build_row(record)));
+        rows.extend(self.credit_tickets(returns));
+        rows
+    }
+
+    /// Withdraws the purchases that waited for the result of `paid`.
+    fn refuse_second_attempts(&self, paid: &PurchaseRecord) -> Vec<Row> {
+        let unsigned = self.tables.customer.get_purchases(self.group_id).iter_unsigned();
+        let refuse = |record: &PurchaseRecord| {
+            let is_repetition = (record.order.amount, &record.order.memo) == (paid.order.amount, &paid.order.memo);
+            let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
+            self.build_row(record.withdraw(reason, self.now_ms))
+        };
+        unsigned.filter(|record| !record.order.is_independent && !paid.order.is_independent).map(refuse).collect()
+    }
+
+    /// Adds `returns` to the tickets. Returns the rows of those whose secrets a restore has removed.
+    fn credit_tickets(self, returns: BTreeMap<PublicKey, Amount>) -> Vec<Row> {
+        let mut rows = Vec::new();
+        for (key, amount) in returns.into_iter().filter(|&(_, amount)| amount > 0) {
+            if let Some(held) = self.tickets.iter_mut().find(|held| held.bearer.ticket.key == key) {
+                held.usage.add_sale_return(amount);
+            } else if let Some(mut record) = self.tables.get_ticket_records().get(&key).cloned() {
+                record.usage.add_sale_return(amount);
+                rows.push(Row::Ticket(key, record));
+            }
+        }
+        rows
+    }
+
+    /// Signs or withdraws each unsigned purchase that `state` and the time decide. While `may_gain_funds`, a purchase that
+    /// the funds do not cover keeps waiting.
+    pub fn sign_purchases(self, state: StallState, device_key: &SecretKey, may_gain_funds: bool) -> Vec<Row> {
+        let (purchases, visit) =
+            (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
+        let mut funds = Funds::new(&visit.code.genesis, purchases, self.tickets);
+        let signed = Vec::from_iter(purchases.iter_open().filter(|record| record.get_request().is_some()));
+        let has_first_attempt = signed.iter().any(|record| !record.order.is_independent);
+        let awaits_top_up = purchases.top_ups.values().any(|record| record.foreign_use.is_none());
+        let min_position = purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
+        let mut rows = Vec::new();
+        if state == StallState::Dissolved && visit.state == VisitState::Open {
+            rows.extend(self.tables.build_visit_row(self.group_id, |visit| visit.state = VisitState::Dissolved));
+        }
+        for record in purchases.iter_unsigned() {
+            let remaining = get_remaining_time(record, self.now_ms);
+            let withdraw = |reason| Row::Purchase(self.group_id, Box::new(record.withdraw(reason, self.now_ms)));
+            let clock_s = match state {
+                _ if remaining.is_zero() => Err(Rejection::Lapsed),
+                _ if has_first_attempt && !record.order.is_independent => continue,
+                StallState::Dissolved => Err(Rejection::Dissolved),
+                StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
+                _ => continue,
+            };
+            let signable = clock_s.map(|clock_s| (clock_s, funds.take_draws(&record.order)));
+            let (clock_s, draws) = match signable {
+                Ok((clock_s, Ok(draws))) => (clock_s, draws),
+                Ok(_) if may_gain_funds || !signed.is_empty() => continue,
+                Ok((_, Err(error))) => {
+                    rows.push(withdraw(error.get_code().parse().unwrap_or(Rejection::TicketExhausted)));
+                    continue;
+                }
+                Err(reason) => {
+                    rows.push(withdraw(reason));
+                    continue;
+                }
+            };
+            let terms = SaleTerms {
+                tag: compute_tag(device_key, &record.id),
+                memo: record.order.memo.clone(),
+                name: record.order.name.clone(),
+                deadline_s: clock_s.saturating_add(remaining.as_secs() as u32),
+                draws: draws.iter().map(|&(draw, _)| draw).collect(),
+            };
+            let find_key = |draw: &huddle_types::SaleDraw| {
+                find_source_key(&draw.source, device_key, self.tickets).expect("the funds hold only these tickets")
+            };
+            let keys = Vec::from_iter(terms.draws.iter().map(find_key));
+            for draw in &terms.draws {
+                let held = self.tickets.iter_mut().filter(|held| held.bearer.ticket.to_source().0 == draw.source);
+                held.for_each(|held| held.usage.advance_signed_end(draw.get_range().end));
+            }
+            let request =
+                SaleRequest::sign(&self.group_id, terms, keys.iter().zip(draws.iter().map(|&(_, grant)| grant)));
+            let progress = Progress::Signed { request, min_position };
+            rows.push(self.build_row(PurchaseRecord { progress, ..record.clone() }));
+        }
+        rows
+    }
+}

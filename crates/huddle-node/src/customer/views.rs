@@ -1,0 +1,384 @@
+//! Describes the stored visits and purchases to clients.
+
+use std::collections::BTreeMap;
+
+use huddle_engine::{
+    AccountLabel, Balance, CustomerBalance, CustomerSummary, EntryKind, EntryPage, EntryResult, EntryView,
+    Error as EngineError, HeldTicket, LogHead, MemberState, MemberView, NextAction, PageQuery, Phase, PurchasePage,
+    PurchaseState, PurchaseView, Request, StallView, Status, SubmissionId, SubmissionState, SubmissionView,
+    TicketStore, WaitReason, format_order_number,
+};
+use huddle_types::{
+    Amount, Genesis, GroupId, Hash, PaymentSource, Position, Rejection, SaleReceipt, SaleResult, SecretKey,
+};
+
+use super::funds::Funds;
+use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
+use super::steps::find_source_key;
+use super::tables::StallPurchases;
+use crate::context::Context;
+use crate::error::Result;
+
+/// The queries on one visited stall.
+pub(crate) struct VisitReader<'a> {
+    pub(super) group_id: GroupId,
+    pub(super) visit: &'a VisitRecord,
+    pub(super) purchases: &'a StallPurchases,
+    pub(super) tickets: &'a [HeldTicket],
+    pub(super) device_key: &'a SecretKey,
+    pub(super) is_stall_heard: bool,
+    pub(super) is_refreshing: bool,
+    pub(super) is_refreshed: bool,
+    /// Whether another device of the key may have made purchases here.
+    pub(super) may_lack_purchases: bool,
+}
+
+/// Returns why `record`, a purchase at the stall of `visit`, is not paid.
+fn get_reason(record: &PurchaseRecord, visit: &VisitRecord) -> Option<String> {
+    let reason = match record.progress {
+        Progress::Withdrawn { reason, .. } => reason,
+        Progress::Answered { result: SaleResult::NeverOrdered, .. } if visit.state == VisitState::Open => {
+            Rejection::TicketVisitLimit
+        }
+        Progress::Answered { result: SaleResult::NeverOrdered, .. } => Rejection::Dissolved,
+        _ => record.get_outcome()?.1?,
+    };
+    Some(reason.get_code().to_owned())
+}
+
+fn get_refunded_amount(record: &PurchaseRecord) -> Option<Amount> {
+    if let SaleResult::Applied { refunded, .. } = record.get_result()? { Some(refunded) } else { None }
+}
+
+fn get_order_number(record: &PurchaseRecord) -> Option<String> {
+    record.get_outcome().filter(|(_, rejection)| rejection.is_none()).map(|(position, _)| format_order_number(position))
+}
+
+/// Returns when `record` got its result or was withdrawn, or else when it was submitted.
+fn get_time_ms(record: &PurchaseRecord) -> u64 {
+    match record.progress {
+        Progress::Withdrawn { at_ms, .. } | Progress::Answered { at_ms, .. } => at_ms,
+        Progress::Unsigned | Progress::Signed { .. } => record.submitted_ms,
+    }
+}
+
+fn build_pending_view(id: &SubmissionId, request: Request) -> SubmissionView {
+    SubmissionView {
+        id: id.clone(),
+        request,
+        state: SubmissionState::Pending,
+        is_withdrawn: false,
+        position: None,
+        reason: None,
+        failed_at_ms: None,
+        failed_at_log_length: None,
+        failure_message: None,
+        waiting_for: None,
+    }
+}
+
+fn build_top_up_view(record: &TopUpRecord) -> SubmissionView {
+    let view = build_pending_view(&record.id, Request::TopUp { top_up: record.top_up.clone() });
+    match record.is_confirmed {
+        true => SubmissionView { state: SubmissionState::Applied, ..view },
+        false => SubmissionView { waiting_for: Some(WaitReason::GroupResponse), ..view },
+    }
+}
+
+impl VisitReader<'_> {
+    /// Returns whether the stall `group_id` has the submission `id`, and fails if that is not `request`.
+    pub(super) fn check_repetition(
+        context: &Context,
+        group_id: GroupId,
+        id: &SubmissionId,
+        request: &Request,
+    ) -> Result<bool> {
+        let tables = context.store.lock_tables();
+        let purchases = tables.customer.get_purchases(group_id);
+        let stored = (purchases.by_id.get(id).map(|record| record.order.request.clone()))
+            .or_else(|| Some(build_top_up_view(purchases.find_top_up(id)?).request));
+        match stored {
+            Some(stored) if stored != *request => Err(EngineError::SubmissionIdConflict(id.clone()).into()),
+            stored => Ok(stored.is_some()),
+        }
+    }
+
+    pub fn get_visit(&self) -> &VisitRecord {
+        self.visit
+    }
+
+    fn get_genesis(&self) -> &Genesis {
+        &self.visit.code.genesis
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        match self.visit.state {
+            VisitState::Open => Phase::Following,
+            VisitState::Dissolved => Phase::Dissolved,
+            VisitState::Left | VisitState::Deleted => Phase::Left,
+        }
+    }
+
+    pub fn get_status(&self) -> Status {
+        let (genesis, roster) = (self.get_genesis(), self.visit.roster.as_ref());
+        let voters = roster.map_or_else(|| vec![genesis.founder], |roster| roster.get_voters().as_slice().to_vec());
+        let quorum = huddle_types::get_quorum(voters.len()) as u32;
+        let pending_count = self.list_pending_submissions().len() as u32;
+        let length = self.purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
+        Status {
+            group_id: self.group_id,
+            key: self.device_key.get_public_key(),
+            settings: genesis.into(),
+            stall: StallView::from_genesis(genesis),
+            phase: self.get_phase(),
+            is_customer: true,
+            is_visit: true,
+            holds_only_copy: false,
+            fault: None,
+            is_current: true,
+            epoch: roster.map_or(self.visit.code.epoch, |roster| roster.get_epoch()).into(),
+            height: 0,
+            log_head: LogHead { length, root: Hash::ZERO },
+            missing_entry_count: 0,
+            is_restoring_log: false,
+            has_unconfirmed_copy: false,
+            new_id_prefix: None,
+            voter_count: voters.len() as u32,
+            tolerated_fault_count: voters.len().saturating_sub(1) as u32 / 3,
+            needed_voter_count: if pending_count > 0 && !self.is_stall_heard { quorum } else { 0 },
+            voters,
+            quorum,
+            missing_voters: Vec::new(),
+            store_notice: None,
+            is_offline: false,
+            withdrawn_request: None,
+            pending_count,
+        }
+    }
+
+    /// The balance is what is left of the top-ups. The tickets' value is not part of it.
+    pub fn get_balance(&self) -> Balance {
+        let remaining = Funds::new(self.get_genesis(), self.purchases, &[]).sum_top_ups();
+        let top_up_uses =
+            self.purchases.source_uses.iter().filter(|(source, _)| matches!(source, PaymentSource::TopUp { .. }));
+        let held: Amount = top_up_uses.map(|(_, used)| used.held).sum();
+        Balance {
+            final_balance: (remaining + held) as i64,
+            pending_outgoing: self.purchases.iter_open().map(|record| record.order.amount).sum(),
+            spendable: if self.visit.state == VisitState::Dissolved { 0 } else { remaining },
+            is_current: self.is_refreshed || !self.purchases.has_refundable_value(),
+            is_refreshing: self.is_refreshing,
+        }
+    }
+
+    /// Returns the only account that a customer knows, without its balance.
+    pub fn list_members(&self) -> Vec<MemberView> {
+        let AccountLabel { id, name, .. } = self.build_till_label();
+        let (key, state) = (self.get_genesis().founder, MemberState::Voter);
+        vec![MemberView { id, key, name, state, is_host: true, has_dissolve_vote: false, is_asleep: false, balance: 0 }]
+    }
+
+    fn build_till_label(&self) -> AccountLabel {
+        let genesis = self.get_genesis();
+        AccountLabel { id: 0, key: Some(genesis.founder), name: genesis.founder_name.to_string() }
+    }
+
+    fn build_submission_view(&self, record: &PurchaseRecord) -> SubmissionView {
+        let (outcome, reason) = (record.get_outcome(), get_reason(record, self.visit));
+        SubmissionView {
+            state: match (outcome, record.get_result()) {
+                (Some((_, None)), _) => SubmissionState::Applied,
+                (Some(_), _) => SubmissionState::Rejected,
+                (None, Some(_)) => SubmissionState::Failed,
+                (None, None) => SubmissionState::Pending,
+            },
+            is_withdrawn: matches!(record.progress, Progress::Withdrawn { .. }),
+            position: outcome.map(|(position, _)| position),
+            failed_at_ms: (outcome.is_none() && reason.is_some()).then(|| get_time_ms(record)),
+            waiting_for: (record.progress == Progress::Unsigned).then_some(WaitReason::GroupResponse),
+            reason,
+            ..build_pending_view(&record.id, record.order.request.clone())
+        }
+    }
+
+    pub fn find_submission(&self, id: &SubmissionId) -> Option<SubmissionView> {
+        let purchase = self.purchases.by_id.get(id).map(|record| self.build_submission_view(record));
+        purchase.or_else(|| self.purchases.find_top_up(id).map(build_top_up_view))
+    }
+
+    pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
+        let top_ups = self.purchases.top_ups.values().map(build_top_up_view).filter(SubmissionView::is_in_progress);
+        top_ups.chain(self.purchases.iter_open().map(|record| self.build_submission_view(record))).collect()
+    }
+
+    /// Lists the purchases that satisfy `is_selected`, oldest first.
+    pub fn list_submissions(&self, is_selected: fn(&SubmissionView) -> bool) -> Vec<SubmissionView> {
+        let mut records = Vec::from_iter(self.purchases.by_id.values());
+        records.sort_by_key(|record| record.sequence);
+        records.into_iter().map(|record| self.build_submission_view(record)).filter(is_selected).collect()
+    }
+
+    /// Reads the purchases that have a position. An ascending read stops where an unanswered request may still get one, so
+    /// that a stream skips none.
+    pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
+        query.check_limit()?;
+        let by_position = &self.purchases.by_position;
+        let positions: Vec<_> = if query.is_descending {
+            by_position.range(..query.cursor).rev().take(query.limit).collect()
+        } else {
+            let end = self.purchases.iter_open().filter_map(|record| match record.progress {
+                Progress::Signed { min_position, .. } => Some(min_position),
+                _ => None,
+            });
+            let end = end.min().unwrap_or(Position::MAX).max(query.cursor);
+            by_position.range(query.cursor..end).take(query.limit).collect()
+        };
+        Ok(EntryPage {
+            next_cursor: positions
+                .last()
+                .map_or(query.cursor, |&(position, _)| position + u64::from(!query.is_descending)),
+            entries: positions
+                .into_iter()
+                .map(|(&position, id)| self.build_entry(position, &self.purchases.by_id[id]))
+                .collect(),
+            is_current: self.get_balance().is_current,
+        })
+    }
+
+    /// Like [`Self::read_history`], but fails if another device of the key may have made a purchase here. No stall lists
+    /// a customer's purchases, so a retry cannot succeed.
+    pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
+        if self.may_lack_purchases { Err(crate::Error::PurchasesOfOtherDevice) } else { self.read_history(query) }
+    }
+
+    fn build_entry(&self, position: Position, record: &PurchaseRecord) -> EntryView {
+        let (key, reason) = (Some(self.device_key.get_public_key()), get_reason(record, self.visit));
+        EntryView {
+            position,
+            unix_time_ms: get_time_ms(record),
+            kind: EntryKind::Transfer,
+            account: Some(AccountLabel { id: AccountLabel::NO_ACCOUNT, key, name: record.order.name.to_string() }),
+            counterparty: Some(self.build_till_label()),
+            amount: Some(record.order.amount),
+            reference: record.order.memo.to_string(),
+            order_number: get_order_number(record),
+            refunded_position: None,
+            refunded_amount: get_refunded_amount(record),
+            late_sale: None,
+            request_position: None,
+            result: if reason.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
+            reason,
+            submission_id: Some(record.id.clone()),
+        }
+    }
+
+    /// Returns the receipt of the purchase at `position`.
+    pub fn find_receipt(&self, position: Position) -> Option<SaleReceipt> {
+        self.endorse_receipt(&self.purchases.by_id[self.purchases.by_position.get(&position)?])
+    }
+
+    /// Lists the receipts of all answered purchases, or with `is_returned_only` those that prove returned value.
+    pub fn list_receipts(&self, is_returned_only: bool) -> Vec<SaleReceipt> {
+        let records =
+            self.purchases.by_id.values().filter(|record| !is_returned_only || record.get_returned_amount() > 0);
+        records.filter_map(|record| self.endorse_receipt(record)).collect()
+    }
+
+    fn endorse_receipt(&self, record: &PurchaseRecord) -> Option<SaleReceipt> {
+        let Progress::Answered { receipt, .. } = &record.progress else { return None };
+        let key = receipt
+            .request
+            .terms
+            .draws
+            .iter()
+            .find_map(|draw| find_source_key(&draw.source, self.device_key, self.tickets));
+        Some(key.iter().fold((**receipt).clone(), SaleReceipt::endorse))
+    }
+}
+
+fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &PurchaseRecord) -> PurchaseView {
+    let genesis = &visit.code.genesis;
+    PurchaseView {
+        id: record.id.clone(),
+        group_id,
+        stall_name: genesis.name.to_string(),
+        vendor: genesis.extension.vendor.as_ref().map(|proof| proof.key),
+        currency: genesis.currency.code().to_owned(),
+        decimal_places: genesis.currency.minor_digits(),
+        amount: record.order.amount,
+        reference: record.order.memo.to_string(),
+        unix_time_ms: get_time_ms(record),
+        state: match record.progress {
+            Progress::Unsigned => PurchaseState::Waiting,
+            Progress::Signed { .. } => PurchaseState::Unanswered,
+            Progress::Withdrawn { .. } => PurchaseState::Withdrawn,
+            Progress::Answered { .. } if record.may_be_paid() => PurchaseState::Paid,
+            Progress::Answered { .. } => PurchaseState::NotPaid,
+        },
+        position: record.get_outcome().map(|(position, _)| position),
+        order_number: get_order_number(record),
+        refunded_amount: get_refunded_amount(record).unwrap_or(0),
+        reason: get_reason(record, visit),
+    }
+}
+
+/// Reads up to `limit` purchases before `cursor`, newest first, at `group_id` or else at every listed stall.
+pub(crate) fn list_purchases(
+    context: &Context,
+    group_id: Option<GroupId>,
+    cursor: u64,
+    limit: usize,
+) -> Result<PurchasePage> {
+    PageQuery { cursor, limit, is_descending: true }.check_limit()?;
+    let tables = context.store.lock_tables();
+    let mut page = PurchasePage { purchases: Vec::new(), next_cursor: cursor };
+    for (stall_id, record) in tables.customer.iter_latest_purchases(cursor) {
+        let visit = tables.customer.visits.get(&stall_id).filter(|visit| visit.state != VisitState::Deleted);
+        let Some(visit) = visit.filter(|_| group_id.is_none_or(|id| id == stall_id)) else { continue };
+        page.purchases.push(build_purchase_view(stall_id, visit, record));
+        page.next_cursor = record.sequence;
+        if page.purchases.len() == limit {
+            break;
+        }
+    }
+    Ok(page)
+}
+
+/// Returns the device's money and what its user should do next.
+pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
+    context.tickets.check_available()?;
+    let tickets = context.tickets.list_tickets();
+    let tables = context.store.lock_tables();
+    let mut open_purchases = Vec::new();
+    for &group_id in &tables.customer.open_stalls {
+        let Some(visit) = tables.customer.visits.get(&group_id) else { continue };
+        let records = tables.customer.get_purchases(group_id).iter_open();
+        open_purchases
+            .extend(records.map(|record| (record.sequence, visit.state, build_purchase_view(group_id, visit, record))));
+    }
+    open_purchases.sort_by_key(|(sequence, ..)| *sequence);
+    let mut sums = BTreeMap::<_, (Amount, Amount)>::new();
+    for held in &tickets {
+        let currency = &held.bearer.ticket.currency;
+        let (spendable, _) = sums.entry((currency.code().to_owned(), currency.minor_digits())).or_default();
+        *spendable = spendable.saturating_add(if held.is_unconfirmed { 0 } else { held.get_remaining_value() });
+    }
+    for (.., view) in open_purchases.iter().filter(|(.., view)| view.state == PurchaseState::Unanswered) {
+        sums.entry((view.currency.clone(), view.decimal_places)).or_default().1 += view.amount;
+    }
+    let purchase = open_purchases.into_iter().rfind(|(_, state, _)| *state == VisitState::Open).map(|(.., view)| view);
+    let next_action = if purchase.is_some() {
+        NextAction::StayNearStall
+    } else if sums.values().any(|&(spendable, _)| spendable > 0) {
+        NextAction::ScanStall
+    } else if tickets.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0) {
+        NextAction::ConfirmUpgrade
+    } else if tickets.iter().any(|held| held.is_unverified && !held.is_blocked) {
+        NextAction::ReplaceTicket
+    } else {
+        NextAction::AddTicket
+    };
+    let build_balance =
+        |((currency, decimal_places), (spendable, held))| CustomerBalance { currency, decimal_places, spendable, held };
+    Ok(CustomerSummary { balances: sums.into_iter().map(build_balance).collect(), next_action, purchase })
+}

@@ -1,0 +1,213 @@
+//! The calls that a visited stall answers from the device's own purchases, and any other group from its engine.
+
+use huddle_engine::{
+    Balance, Engine, EntryPage, Error as EngineError, MemberView, PageQuery, Phase, Request, Status, SubmissionId,
+    SubmissionState, SubmissionView,
+};
+use huddle_types::Instant;
+
+use super::Group;
+use crate::customer::{Order, VisitReader, VisitState};
+use crate::error::{Error, Result};
+
+impl Group {
+    /// Returns whether the device is only a customer of this stall, and has no store of it.
+    pub fn is_visit(&self) -> bool {
+        self.0.is_visit
+    }
+
+    /// Returns whether the device pays here as a customer. Former staff do so beside their store.
+    pub(super) fn uses_visit(&self) -> bool {
+        self.is_visit() || self.has_visit() && self.read(|engine, _| Ok(engine.has_ended())).unwrap_or(false)
+    }
+
+    fn has_visit(&self) -> bool {
+        self.is_visit() || self.0.context.store.lock_tables().is_visit_listed(self.0.id)
+    }
+
+    fn read_visit<T>(&self, query: impl FnOnce(&VisitReader) -> Result<T>) -> Result<T> {
+        self.0.context.customer.read_visit(&self.0.context, self.0.id, query)
+    }
+
+    fn dispatch_query<T>(
+        &self,
+        visit_query: impl FnOnce(&VisitReader) -> Result<T>,
+        engine_query: impl FnOnce(&Engine) -> huddle_engine::Result<T>,
+    ) -> Result<T> {
+        if self.uses_visit() { self.read_visit(visit_query) } else { self.read(|engine, _| engine_query(engine)) }
+    }
+
+    /// Returns a summary of this node and the group.
+    pub fn get_status(&self) -> Result<Status> {
+        let status = match self.is_visit() {
+            true => self.read_visit(|visit| Ok(visit.get_status())),
+            false => self.read(|engine, now| Ok(engine.get_status(now))),
+        };
+        Ok(Status { is_offline: self.0.context.transport.is_offline(), ..status? })
+    }
+
+    /// Returns this account's final and spendable balance. At a visited stall that is what is left of its top-ups.
+    pub fn get_balance(&self) -> Result<Balance> {
+        self.dispatch_query(|visit| Ok(visit.get_balance()), |engine| Ok(engine.get_balance()))
+    }
+
+    /// Returns what a purchase can spend before it draws on tickets.
+    pub(crate) fn get_purchase_funds(&self) -> Result<u64> {
+        self.dispatch_query(|visit| Ok(visit.get_balance().spendable), |engine| Ok(engine.get_purchase_funds()))
+    }
+
+    /// Lists the accounts that are not archived. A customer of a visited stall knows only the till, and not its balance.
+    pub fn list_members(&self) -> Result<Vec<MemberView>> {
+        if self.is_visit() {
+            self.read_visit(|visit| Ok(visit.list_members()))
+        } else {
+            self.read(|engine, _| Ok(engine.list_members()))
+        }
+    }
+
+    pub(super) fn find_visit_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
+        match self.has_visit().then(|| self.read_visit(|visit| Ok(visit.find_submission(id)))) {
+            None | Some(Err(Error::UnknownGroup(_))) => Ok(None),
+            Some(result) => result,
+        }
+    }
+
+    /// Returns the submission with this `id`.
+    pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        match self.find_visit_submission(id)? {
+            Some(view) => Ok(view),
+            None if self.is_visit() => Err(EngineError::UnknownSubmission(id.clone()).into()),
+            None => self.read(|engine, _| engine.get_submission(id)),
+        }
+    }
+
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
+    pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
+        Ok(self.find_visit_submission(&id)?.is_some()
+            || !self.is_visit() && self.read(|engine, _| engine.has_submission(id, request))?)
+    }
+
+    /// Lists the pending submissions that are not withdrawn, oldest first.
+    pub fn list_pending_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.dispatch_query(
+            |visit| Ok(visit.list_pending_submissions()),
+            |engine| Ok(engine.list_pending_submissions()),
+        )
+    }
+
+    /// Lists the submissions that this device will not execute and that have no result, oldest first.
+    pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.dispatch_query(
+            |visit| Ok(visit.list_submissions(|view| view.is_withdrawn)),
+            Engine::list_withdrawn_submissions,
+        )
+    }
+
+    /// Lists the submissions that ended without a position in the log, oldest first.
+    pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
+        let is_failed = |view: &SubmissionView| view.state == SubmissionState::Failed;
+        self.dispatch_query(|visit| Ok(visit.list_submissions(is_failed)), Engine::list_failed_submissions)
+    }
+
+    /// Reads a page of the final entries that involve this account. At a visited stall those are the device's purchases,
+    /// each with the sum of its refunds.
+    pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
+        self.dispatch_query(|visit| visit.read_history(query), |engine| engine.read_history(query))
+    }
+
+    pub(crate) fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
+        self.dispatch_query(|visit| visit.read_submitted_entries(query), |engine| engine.read_submitted_entries(query))
+    }
+
+    /// Returns the proof file of the final entry at `position`.
+    pub async fn export_receipt(&self, position: u64) -> Result<String> {
+        let receipt =
+            self.has_visit().then(|| self.read_visit(|visit| Ok(visit.find_receipt(position)))).transpose()?;
+        match receipt.flatten() {
+            Some(_) => Err(Error::CustomerOnly),
+            None if self.is_visit() => {
+                let reason = format!("this device has no purchase at position {position}; choose one from the history");
+                Err(EngineError::InvalidArgument { parameter: "position", reason }.into())
+            }
+            None => self.update_with_barrier_async(|engine, now| engine.export_receipt(now, position)).await,
+        }
+    }
+
+    /// Ends a sleep. At a visited stall it asks for the refunds and for the results that are missing.
+    pub fn wake(&self) -> Result<()> {
+        self.dispatch_command(Engine::wake, || self.0.context.customer.refresh_stall(&self.0.context, self.0.id))
+    }
+
+    /// Starts closing the account, after its pending submissions. At a visited stall it withdraws the purchases that are
+    /// not signed, and lets the device pay at the vendor's other stalls although signed ones may still be paid.
+    pub fn leave(&self) -> Result<()> {
+        self.dispatch_command(Engine::leave, || {
+            self.0.context.customer.end_visit(&self.0.context, self.0.id, VisitState::Left)
+        })
+    }
+
+    fn dispatch_command(
+        &self,
+        engine_command: fn(&mut Engine, Instant) -> huddle_engine::Result<()>,
+        visit_command: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let result = if self.is_visit() { Ok(()) } else { self.update(engine_command) };
+        if self.uses_visit() { visit_command() } else { result }
+    }
+
+    /// Submits a purchase, a transfer to the till or a top-up as a customer. Transfers are independent of each other.
+    pub(super) fn submit_to_visit(&self, id: &SubmissionId, request: Request) -> Result<SubmissionView> {
+        let context = &self.0.context;
+        if let Request::TopUp { top_up } = &request {
+            if top_up.group != self.0.id {
+                let reason = "it was issued for another group; redeem it there".to_owned();
+                return Err(EngineError::InvalidArgument { parameter: "top_up", reason }.into());
+            }
+            context.customer.submit_top_up(context, id, top_up)?;
+        } else {
+            let code = self.read_visit(|visit| Ok(visit.get_visit().code.clone()))?;
+            let is_independent = matches!(request, Request::Transfer { .. });
+            let order = Order::new(request, "", code.genesis.founder, is_independent)?;
+            let _guard = context.stalls.lock_purchases();
+            if let Some(vendor) = code.genesis.extension.vendor.as_ref().filter(|_| self.get_submission(id).is_err()) {
+                context.stalls.supersede_purchases(vendor.key, self.0.id, id)?;
+            }
+            // An id belongs to the group that the caller has named.
+            context.customer.submit_purchase(context, &code, id, order, true)?;
+        }
+        self.get_submission(id)
+    }
+
+    /// Waits until the group's phase satisfies `is_expected`, and returns it.
+    pub async fn wait_for_phase(&self, is_expected: impl Fn(Phase) -> bool) -> Result<Phase> {
+        if self.is_visit() {
+            return self.wait_for_visit(|visit| Some(visit.get_phase()).filter(|&phase| is_expected(phase))).await;
+        }
+        self.wait_until(|engine| Ok(Some(engine.get_phase()).filter(|&phase| is_expected(phase)))).await
+    }
+
+    /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
+    /// Fails with `group_archived` if it is in progress in an archive.
+    pub async fn wait_for_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        if self.is_visit() || self.find_visit_submission(id)?.is_some() {
+            self.get_submission(id)?;
+            return self.wait_for_visit(|visit| visit.find_submission(id).filter(|view| !view.is_in_progress())).await;
+        }
+        self.wait_until(|engine| match engine.get_submission(id)? {
+            submission if !submission.is_in_progress() => Ok(Some(submission)),
+            _ if engine.is_archive() => Err(EngineError::GroupArchived),
+            _ => Ok(None),
+        })
+        .await
+    }
+
+    async fn wait_for_visit<T>(&self, check: impl Fn(&VisitReader) -> Option<T>) -> Result<T> {
+        let mut changes = self.0.context.customer.changes.subscribe();
+        loop {
+            if let Some(value) = self.read_visit(|visit| Ok(check(visit)))? {
+                return Ok(value);
+            }
+            changes.changed().await.expect("the context owns the sender");
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! Customers that pay a stall without holding its ledger.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use huddle_node::engine::{
+    NextAction, PageQuery, Phase, PurchaseState, Request, ScannedCode, SubmissionState, SubmissionView,
+};
+use huddle_node::transport::{HostTransport, TransportProperties};
+use huddle_node::types::{Medium, PeerId, TopUp};
+use huddle_node::{Group, Node, PurchaseOptions, Transport};
+use parking_lot::Mutex;
+
+use crate::stalls::{dissolve_group, join_staff};
+use crate::support::*;
+use crate::tickets::{get_issuer, issue_ticket, issue_vendor_identity};
+
+const ALL_ENTRIES: PageQuery = PageQuery { cursor: 0, limit: 100, is_descending: false };
+/// Shares have about 100 bytes and requests over 200. Every other frame of a customer is shorter.
+const MIN_REQUEST_BYTES: usize = 150;
+
+/// A lossless broadcast medium.
+#[derive(Default)]
+struct Channel {
+    stations: Mutex<Vec<Arc<HostTransport>>>,
+    is_blocked: AtomicBool,
+    /// Whether the channel blocks itself once it has delivered a customer's request.
+    should_block_after_request: AtomicBool,
+}
+
+impl Channel {
+    fn add_station(self: &Arc<Self>, is_customer: bool) -> Arc<dyn Transport> {
+        let (channel, mut stations) = (self.clone(), self.stations.lock());
+        let (source, properties) =
+            (stations.len(), TransportProperties { medium: Medium::Broadcast, max_payload_bytes: 1400 });
+        stations.push(Arc::new(HostTransport::new(properties, move |transmit| {
+            let is_last = is_customer
+                && transmit.payload.len() >= MIN_REQUEST_BYTES
+                && channel.should_block_after_request.swap(false, Ordering::SeqCst);
+            if !channel.is_blocked.fetch_or(is_last, Ordering::SeqCst) {
+                for (_, station) in channel.stations.lock().iter().enumerate().filter(|&(index, _)| index != source) {
+                    station.deliver_frame(PeerId(source as u64), transmit.payload.clone());
+                }
+            }
+        })));
+        stations[source].clone()
+    }
+
+    fn set_blocked(&self, is_blocked: bool) {
+        self.is_blocked.store(is_blocked, Ordering::SeqCst);
+    }
+}
+
+/// A vendor's stall, and a customer with a ticket of 100.
+struct Scenario {
+    channel: Arc<Channel>,
+    till: Device,
+    stall: Group,
+    code: ScannedCode,
+    customer: Device,
+}
+
+fn submit_purchase(
+    customer: &Device,
+    code: &ScannedCode,
+    id: &str,
+    amount: u64,
+) -> Result<SubmissionView, &'static str> {
+    let options = PurchaseOptions { timeout_s: Some(5), ..PurchaseOptions::default() };
+    customer
+        .node
+        .pay_code(code, "", id.parse().unwrap(), amount, String::new(), options)
+        .map_err(|error| error.get_code())
+}
+
+async fn wait_for_result(customer: &Device, code: &ScannedCode, id: &str) -> SubmissionView {
+    let visit = customer.node.get_group(code.get_genesis().compute_group_id()).unwrap();
+    await_with_timeout(visit.wait_for_submission(&id.parse().unwrap())).await.unwrap()
+}
+
+async fn complete_purchase(customer: &Device, code: &ScannedCode, id: &str, amount: u64) -> u64 {
+    submit_purchase(customer, code, id, amount).unwrap();
+    let view = wait_for_result(customer, code, id).await;
+    assert_eq!(view.state, SubmissionState::Applied, "{view:?}");
+    view.position.unwrap()
+}
+
+async fn wait_until(is_satisfied: impl Fn() -> bool) {
+    await_with_timeout(async {
+        while !is_satisfied() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+impl Scenario {
+    fn start() -> Self {
+        let channel = Arc::new(Channel::default());
+        let [till, customer] = [false, true].map(|is_customer| Device::open(channel.add_station(is_customer)));
+        let stall = till.node.open_stall(&issue_vendor_identity()).unwrap();
+        customer.node.add_ticket(issue_ticket(0)).unwrap();
+        Self { code: stall.create_payment_code(false).unwrap(), channel, till, stall, customer }
+    }
+
+    fn get_visit(&self) -> Group {
+        self.customer.node.get_group(self.stall.get_id()).unwrap()
+    }
+
+    /// Returns the customer's spendable and held value.
+    fn get_funds(&self) -> (u64, u64) {
+        let balance = self.customer.node.get_customer_summary().unwrap().balances.remove(0);
+        (balance.spendable, balance.held)
+    }
+
+    fn get_takings(&self) -> i64 {
+        self.stall.get_balance().unwrap().final_balance
+    }
+
+    async fn complete_purchase(&self, id: &str, amount: u64) -> u64 {
+        complete_purchase(&self.customer, &self.code, id, amount).await
+    }
+
+    /// Lets the stall apply a purchase whose answer is lost, and leaves the channel blocked.
+    async fn lose_answer(&self, id: &str, amount: u64) {
+        let expected_takings = self.get_takings() + amount as i64;
+        self.channel.should_block_after_request.store(true, Ordering::SeqCst);
+        submit_purchase(&self.customer, &self.code, id, amount).unwrap();
+        wait_until(|| self.get_takings() == expected_takings).await;
+    }
+
+    async fn refund_sale(&self, position: u64, amount: u64) {
+        let request = Request::Refund { position, amount: Some(amount), reference: String::new() };
+        let id = self.stall.submit(format!("refund-{position}-{amount}").parse().unwrap(), request).unwrap().id;
+        assert_eq!(
+            await_with_timeout(self.stall.wait_for_submission(&id)).await.unwrap().state,
+            SubmissionState::Applied
+        );
+    }
+
+    async fn refresh_visit(&self) {
+        self.get_visit().wake().unwrap();
+        wait_until(|| self.get_visit().get_balance().unwrap().is_current).await;
+    }
+
+    /// Restarts the customer after running the shell `script` in the directory that holds `data` and `state`.
+    fn restart_customer(&mut self, script: &str) {
+        self.customer.node.close();
+        assert!(
+            Command::new("sh").args(["-ec", script]).current_dir(&self.customer.directory).status().unwrap().success()
+        );
+        self.customer.node =
+            Node::open(create_config(&self.customer.directory), self.channel.add_station(true)).unwrap();
+    }
+
+    /// Returns the code of a stall that replaces the scenario's, and the device of its till.
+    async fn reopen_stall(&self) -> (ScannedCode, Device) {
+        let staff = Device::open(self.channel.add_station(false));
+        let replacement = staff.node.reopen_stall(&join_staff(&staff, &self.stall).await).unwrap();
+        (replacement.create_payment_code(false).unwrap(), staff)
+    }
+}
+
+const BACK_UP: &str = "cp -a data backup";
+const RESTORE: &str = "rm -r data; cp -a backup data";
+
+#[tokio::test]
+async fn purchase_pays_once_and_leaves_no_store_and_no_traffic() {
+    let scenario = Scenario::start();
+    let (customer, code) = (&scenario.customer, &scenario.code);
+    let position = scenario.complete_purchase("lunch", 30).await;
+    assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
+    assert_eq!(submit_purchase(customer, code, "lunch", 31), Err("submission_id_conflict"));
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((70, 0), 30));
+
+    let [entry] = scenario.get_visit().read_history(ALL_ENTRIES).unwrap().entries.try_into().unwrap();
+    let [sale] = scenario.stall.read(|engine, _| engine.read_sales(ALL_ENTRIES)).unwrap().entries.try_into().unwrap();
+    assert_eq!((entry.position, entry.amount, entry.order_number), (sale.position, sale.amount, sale.order_number));
+    assert_eq!(customer.node.get_customer_summary().unwrap().next_action, NextAction::ScanStall);
+    assert_eq!(scenario.get_visit().create_invite().unwrap_err().get_code(), "customer_only");
+    assert!(customer.node.list_groups().is_empty());
+    assert_eq!(std::fs::read_dir(customer.directory.path().join("data/groups")).unwrap().count(), 0);
+    let sent_count = customer.node.get_metrics().counters["sent_datagrams"];
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(customer.node.get_metrics().counters["sent_datagrams"], sent_count);
+}
+
+#[tokio::test]
+async fn purchase_out_of_range_holds_no_value_and_is_never_signed() {
+    let mut scenario = Scenario::start();
+    assert_eq!(submit_purchase(&scenario.customer, &scenario.code, "feast", 101), Err("ticket_exhausted"));
+    scenario.channel.set_blocked(true);
+    submit_purchase(&scenario.customer, &scenario.code, "first", 30).unwrap();
+    submit_purchase(&scenario.customer, &scenario.code, "second", 30).unwrap();
+    assert_eq!(scenario.get_funds(), (100, 0));
+    scenario.restart_customer(BACK_UP);
+    for (id, expected_reason) in [("first", "superseded"), ("second", "lapsed")] {
+        let view = wait_for_result(&scenario.customer, &scenario.code, id).await;
+        assert_eq!((view.is_withdrawn, view.reason.as_deref()), (true, Some(expected_reason)));
+    }
+    scenario.channel.set_blocked(false);
+    scenario.restart_customer(RESTORE);
+    assert!(submit_purchase(&scenario.customer, &scenario.code, "second", 30).unwrap().is_withdrawn);
+    scenario.complete_purchase("third", 1).await;
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((99, 0), 1));
+}
+
+#[tokio::test]
+async fn lost_answer_holds_only_its_amount_and_arrives_after_a_restore() {
+    let mut scenario = Scenario::start();
+    scenario.restart_customer(BACK_UP);
+    scenario.lose_answer("lunch", 30).await;
+    assert_eq!(scenario.get_funds(), (70, 30));
+    let summary = scenario.customer.node.get_customer_summary().unwrap();
+    assert_eq!(
+        (summary.next_action, summary.purchase.unwrap().state),
+        (NextAction::StayNearStall, PurchaseState::Unanswered)
+    );
+    scenario.restart_customer(RESTORE);
+    assert_eq!(scenario.get_funds(), (70, 30));
+    scenario.channel.set_blocked(false);
+    assert_eq!(wait_for_result(&scenario.customer, &scenario.code, "lunch").await.state, SubmissionState::Applied);
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((70, 0), 30));
+}
+
+/// Each of two orders of one amount has its own state, which the wallet shows: bug 241.
+#[tokio::test]
+async fn second_attempt_is_not_paid_and_a_further_order_is() {
+    let scenario = Scenario::start();
+    let (customer, code) = (&scenario.customer, &scenario.code);
+    scenario.lose_answer("first", 30).await;
+    submit_purchase(customer, code, "again", 30).unwrap();
+    let options = PurchaseOptions { is_further_order: true, ..PurchaseOptions::default() };
+    customer.node.pay_code(code, "", "further".parse().unwrap(), 30, String::new(), options).unwrap();
+    scenario.channel.set_blocked(false);
+    wait_until(|| scenario.get_visit().list_pending_submissions().unwrap().is_empty()).await;
+    let purchases = customer.node.list_purchases(None, u64::MAX, 10).unwrap().purchases;
+    let states = Vec::from_iter(purchases.iter().map(|each| (each.id.as_str(), each.state, each.reason.as_deref())));
+    let refused = ("again", PurchaseState::Withdrawn, Some("already_paid"));
+    assert_eq!(states, [("further", PurchaseState::Paid, None), refused, ("first", PurchaseState::Paid, None)]);
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((40, 0), 60));
+}
+
+#[tokio::test]
+async fn refund_returns_once_and_funds_the_next_purchase() {
+    let mut scenario = Scenario::start();
+    let position = scenario.complete_purchase("first", 10).await;
+    for index in 0..18 {
+        scenario.complete_purchase(&index.to_string(), 5).await;
+    }
+    scenario.restart_customer(BACK_UP);
+    scenario.refund_sale(position, 4).await;
+    scenario.refresh_visit().await;
+    assert_eq!(scenario.get_funds(), (4, 0));
+    scenario.restart_customer(RESTORE);
+    scenario.refresh_visit().await;
+    assert_eq!(scenario.get_funds(), (4, 0));
+
+    scenario.refund_sale(position, 6).await;
+    scenario.complete_purchase("last", 10).await;
+    submit_purchase(&scenario.customer, &scenario.code, "beyond", 1).unwrap();
+    let view = wait_for_result(&scenario.customer, &scenario.code, "beyond").await;
+    assert_eq!(view.reason.as_deref(), Some("ticket_exhausted"));
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((0, 0), 100));
+    assert_eq!(scenario.customer.node.list_sale_receipts(true).unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn return_reaches_a_ticket_whose_secret_a_restore_has_removed() {
+    let mut scenario = Scenario::start();
+    let position = scenario.complete_purchase("lunch", 30).await;
+    scenario.refund_sale(position, 30).await;
+    scenario.restart_customer("rm data/tickets");
+    scenario.refresh_visit().await;
+    assert_eq!(scenario.customer.node.add_ticket(issue_ticket(0)).unwrap().get_remaining_value(), 100);
+}
+
+#[tokio::test]
+async fn device_with_only_the_key_gets_the_first_result_and_claims_no_empty_history() {
+    let mut scenario = Scenario::start();
+    let position = scenario.complete_purchase("lunch", 30).await;
+    let read_entries = |scenario: &Scenario| {
+        let result = scenario.customer.node.read_submitted_entries(scenario.stall.get_id(), ALL_ENTRIES);
+        result.map(|page| page.entries.len()).map_err(|error| error.get_code())
+    };
+    assert_eq!(read_entries(&scenario), Ok(1));
+    scenario.restart_customer("mv data/identity.key .; rm -r data state; mkdir data; mv identity.key data");
+    scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
+    assert_eq!(read_entries(&scenario), Err("log_unavailable"));
+    assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
+    assert_eq!(read_entries(&scenario), Err("log_unavailable"));
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((100, 0), 30));
+}
+
+#[tokio::test]
+async fn moved_backup_signs_nothing_old_and_refuses_chosen_ids_at_the_vendors_other_stall() {
+    let mut scenario = Scenario::start();
+    let (other_code, _staff) = scenario.reopen_stall().await;
+    scenario.channel.set_blocked(true);
+    submit_purchase(&scenario.customer, &scenario.code, "waiting", 30).unwrap();
+    scenario.restart_customer("rm -r state");
+    scenario.channel.set_blocked(false);
+    let view = wait_for_result(&scenario.customer, &scenario.code, "waiting").await;
+    assert_eq!(view.reason.as_deref(), Some("store_restored"));
+    assert_eq!(scenario.customer.node.get_customer_summary().unwrap().next_action, NextAction::ReplaceTicket);
+
+    scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
+    assert_eq!(submit_purchase(&scenario.customer, &other_code, "later", 5), Err("ambiguous_group"));
+    scenario.customer.node.delete_group(scenario.stall.get_id(), false).unwrap();
+    complete_purchase(&scenario.customer, &other_code, "later", 5).await;
+    assert_eq!(scenario.get_takings(), 0);
+}
+
+#[tokio::test]
+async fn unanswered_purchase_blocks_the_vendors_other_stall_until_the_customer_leaves() {
+    let scenario = Scenario::start();
+    let (customer, (other_code, _staff)) = (&scenario.customer, scenario.reopen_stall().await);
+    scenario.lose_answer("lunch", 30).await;
+    scenario.till.node.close();
+    scenario.channel.set_blocked(false);
+    assert_eq!(submit_purchase(customer, &other_code, "again", 30), Err("purchase_pending"));
+    assert_eq!(customer.node.delete_group(scenario.stall.get_id(), true).unwrap_err().get_code(), "group_active");
+    scenario.get_visit().leave().unwrap();
+    assert_eq!(scenario.get_visit().get_status().unwrap().phase, Phase::Left);
+    customer.node.delete_group(scenario.stall.get_id(), false).unwrap();
+    assert_eq!(customer.node.get_group(scenario.stall.get_id()).unwrap_err().get_code(), "unknown_group");
+    assert_eq!(submit_purchase(customer, &other_code, "lunch", 30), Err("ambiguous_group"));
+    complete_purchase(customer, &other_code, "again", 30).await;
+    assert_eq!(scenario.get_funds(), (40, 30));
+}
+
+#[tokio::test]
+async fn top_up_pays_first_and_continues_on_a_new_device() {
+    let mut scenario = Scenario::start();
+    let top_up = TopUp::issue(scenario.stall.get_id(), scenario.customer.node.get_public_key(), 50, 7, &get_issuer());
+    let redeem_top_up = async |scenario: &Scenario, id: &str| {
+        let visit = scenario.customer.node.join_code(&scenario.code, "").unwrap();
+        visit
+            .submit(id.parse().unwrap(), Request::TopUp { top_up: top_up.clone() })
+            .map_err(|error| error.get_code())?;
+        wait_for_result(&scenario.customer, &scenario.code, id).await;
+        Ok(visit.get_balance().unwrap().spendable)
+    };
+    assert_eq!(redeem_top_up(&scenario, "top-up").await, Ok(50));
+    scenario.complete_purchase("lunch", 30).await;
+    assert_eq!(redeem_top_up(&scenario, "top-up").await, Ok(20));
+    assert_eq!(redeem_top_up(&scenario, "again").await, Err("deposit_used"));
+
+    scenario.restart_customer("mv data/identity.key .; rm -r data state; mkdir data; mv identity.key data");
+    assert_eq!(redeem_top_up(&scenario, "top-up").await, Ok(20));
+    scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
+    scenario.complete_purchase("dinner", 45).await;
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((75, 0), 75));
+}
+
+#[tokio::test]
+async fn dissolved_stall_takes_no_purchase() {
+    let scenario = Scenario::start();
+    dissolve_group(&scenario.stall).await;
+    submit_purchase(&scenario.customer, &scenario.code, "lunch", 30).unwrap();
+    assert_eq!(wait_for_result(&scenario.customer, &scenario.code, "lunch").await.reason.as_deref(), Some("dissolved"));
+    assert_eq!((scenario.get_visit().get_status().unwrap().phase, scenario.get_funds()), (Phase::Dissolved, (100, 0)));
+}
+
+#[tokio::test]
+async fn customer_on_unicast_finds_the_voters_that_joined_after_the_code_was_made() {
+    let devices = [(); 5].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let [till, staff @ .., customer] = &devices;
+    let stall = till.node.open_stall(&issue_vendor_identity()).unwrap();
+    let code = stall.create_payment_code(false).unwrap();
+    customer.node.add_ticket(issue_ticket(0)).unwrap();
+    complete_purchase(customer, &code, "first", 5).await;
+    let groups =
+        staff.each_ref().map(|device| device.node.join_group(&stall.create_invite().unwrap(), "staff").unwrap());
+    wait_until(|| groups.iter().all(|group| group.get_status().unwrap().voter_count == 4)).await;
+    complete_purchase(customer, &code, "second", 5).await;
+    assert_eq!(customer.node.get_group(stall.get_id()).unwrap().get_status().unwrap().voter_count, 4);
+}
