@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::Result;
 use huddle_engine::{
@@ -9,7 +10,7 @@ use huddle_engine::{
     SubmissionView,
 };
 use huddle_radio::{CapturedFrame, Placement, RadioFault, RadioStatistics};
-use huddle_types::{BearerTicket, ForkProof, Instant, Invite, PeerId, SecretKey};
+use huddle_types::{BearerTicket, CustomerCode, ForkProof, Instant, Invite, PeerId, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Behavior;
@@ -96,6 +97,9 @@ pub enum Command {
     Create(Box<GroupSettings>),
     /// Erases everything but the identity key, starts the node and joins a group.
     Join(Box<Invite>),
+    /// Erases everything but the identity key, and starts the node as a customer without a ledger, who holds
+    /// [`NodeSpec::ticket`] and pays this code. Of the client calls it takes only `Wake`, `Submit` and `AwaitPurchase`.
+    StartCustomer(Arc<CustomerCode>),
     /// Starts a killed node on its disk.
     Restart,
     /// SIGKILL.
@@ -127,8 +131,12 @@ pub enum Command {
     Leave,
     /// Client call: answers the notice `device_unconfirmed`.
     ConfirmDevice,
-    /// Client call, answered by [`Outcome::Accepted`].
+    /// Client call, answered by [`Outcome::Accepted`]. A customer without a ledger continues as for `AwaitPurchase`.
     Submit(SubmissionId, Request),
+    /// Client call that waits for the result of a purchase, answered by [`Outcome::Purchase`].
+    AwaitPurchase(SubmissionId),
+    /// Client call, answered by [`Outcome::CustomerCode`].
+    CreateCustomerCode,
     /// Client call, answered by [`Outcome::Invite`].
     CreateInvite,
     /// Client call, answered by [`Outcome::Status`].
@@ -152,6 +160,12 @@ pub enum Outcome {
     Entry(Box<EntryView>),
     /// The node acknowledged a submission.
     Accepted(SubmissionId),
+    /// The node of a customer without a ledger has started or restarted.
+    CustomerStarted,
+    /// A purchase of such a customer has a position in the stall's log.
+    Purchase(Box<SubmissionView>),
+    /// A stall's code for customers without a ledger.
+    CustomerCode(Arc<CustomerCode>),
     /// A new invite.
     Invite(Box<Invite>),
     /// The head of a prefix of the log.
@@ -179,10 +193,20 @@ impl Outcome {
         if view.state != SubmissionState::Failed && !view.is_withdrawn {
             return Self::Accepted(view.id);
         }
-        Self::Failed {
-            command: Box::new(Command::Submit(view.id, view.request)),
-            code: view.reason.unwrap_or_default(),
+        Self::from_failure(Command::Submit(view.id, view.request), &view.reason.unwrap_or_default())
+    }
+
+    /// Converts a purchase that is no longer in progress.
+    pub fn from_purchase(view: SubmissionView) -> Self {
+        if view.position.is_some() {
+            return Self::Purchase(Box::new(view));
         }
+        Self::from_failure(Command::Submit(view.id, view.request), &view.reason.unwrap_or_default())
+    }
+
+    /// Returns the failure of `command` with the error `code`.
+    pub fn from_failure(command: Command, code: &str) -> Self {
+        Self::Failed { command: Box::new(command), code: code.into() }
     }
 }
 

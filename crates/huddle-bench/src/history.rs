@@ -1,5 +1,7 @@
 //! `history.jsonl`: what clients saw, and what the scenario did to each member.
 
+use std::collections::BTreeSet;
+
 use huddle_engine::{EntryKind, EntryResult, Phase};
 use huddle_types::{ForkProof, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -77,6 +79,18 @@ impl LogEntry {
     }
 }
 
+/// What a receipt with valid signatures states.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptClaim {
+    /// The purchase. Its payer holds the ticket of the first draw, and its payee has founded the stall.
+    #[serde(flatten)]
+    pub transfer: FinalTransfer,
+    /// The roster to which the receipt's certificates lead.
+    pub voters: BTreeSet<NodeId>,
+    /// The voters whose shares it holds.
+    pub signers: BTreeSet<NodeId>,
+}
+
 /// The types of [`Record`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -100,6 +114,8 @@ pub enum Content {
         #[serde(flatten)]
         transfer: FinalTransfer,
     },
+    /// A customer without a ledger exported the receipt of a final purchase. An `Err` says why it proves nothing.
+    Receipt { id: TransferId, claim: Result<ReceiptClaim, String> },
     /// The node reported a final transfer that no client submitted.
     Unsolicited(FinalTransfer),
     /// The node reported, as current, a log of `position` entries.
@@ -118,6 +134,8 @@ pub enum Content {
     Crash { reason: String },
     /// The node founds or joins the group.
     Join { key: PublicKey, is_honest: bool },
+    /// The node that has just joined is a customer without a ledger, and holds a ticket of this `value`.
+    Ticket { value: u64 },
     /// The node gives notice of sleep or departure, and keeps running for now.
     Notice,
     /// The node stops or goes out of range.

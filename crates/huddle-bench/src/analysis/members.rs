@@ -27,6 +27,8 @@ pub(super) struct CatchUpSample {
 pub(super) struct Member {
     pub key: PublicKey,
     pub is_honest: bool,
+    /// Whether it is a customer without a ledger, which has nothing to catch up on.
+    pub is_light: bool,
     pub attack: Option<Behavior>,
     /// Since when it has had both a forking attack and a vote. A member without a vote signs no event, and so no fork.
     pub forking_since_us: Option<u64>,
@@ -84,6 +86,7 @@ impl Members {
                 let member = Member {
                     key,
                     is_honest,
+                    is_light: false,
                     attack: None,
                     forking_since_us: None,
                     is_present: true,
@@ -98,8 +101,11 @@ impl Members {
                 self.update_sides(true);
             }
             Content::Return { .. } => {
-                let catch_up = self.start_catch_up(true);
-                self.update_member(node, true, |member| (member.is_present, member.catch_up) = (true, Some(catch_up)));
+                let catch_up = (!self.is_light(node)).then(|| self.start_catch_up(true));
+                self.update_member(node, true, |member| (member.is_present, member.catch_up) = (true, catch_up));
+            }
+            Content::Ticket { .. } => {
+                self.update_member(node, false, |member| (member.is_light, member.catch_up) = (true, None));
             }
             Content::Notice => self.update_member(node, false, |member| member.catch_up = None),
             Content::Depart { .. } | Content::Crash { .. } => {
@@ -131,6 +137,10 @@ impl Members {
 
     pub fn is_honest(&self, node: NodeId) -> bool {
         self.by_node.get(&node).is_some_and(|member| member.is_honest)
+    }
+
+    pub fn is_light(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|member| member.is_light)
     }
 
     pub fn is_catching_up(&self, node: NodeId) -> bool {

@@ -157,6 +157,8 @@ pub struct Findings {
     pub unexposed_count: usize,
     /// Log entries that the checker replayed at the end.
     pub audited_entry_count: u64,
+    /// Receipts of customers without a ledger that the checker compared with the log and the rosters.
+    pub audited_receipt_count: u64,
     /// Whether a third or more of some epoch's voters were dishonest, in which case no promise applies.
     pub is_fault_bound_exceeded: bool,
 }
@@ -192,6 +194,7 @@ impl Findings {
             exposed_count,
             unexposed_count: exposures.len() - exposed_count,
             audited_entry_count: groups.iter().map(|group| group.checker.count_audited_entries()).sum(),
+            audited_receipt_count: groups.iter().map(|group| group.checker.count_receipts()).sum(),
             is_fault_bound_exceeded: groups.iter().any(|group| group.members.is_fault_bound_exceeded),
         }
     }

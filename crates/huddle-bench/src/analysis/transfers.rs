@@ -72,7 +72,9 @@ impl Transfers {
                 let submit_us = record.time_us;
                 self.by_id.insert(id, Transfer { payment, submit_us, state: State::Pending });
                 self.pending.entry(payment.payer).or_default().insert(id);
-                let is_latency = !members.is_catching_up(payment.payer) && !members.is_catching_up(payment.payee);
+                // Like a member's first transfer, that of a customer without a ledger counts only as an arrival.
+                let is_arriving = members.is_catching_up(payment.payer) || is_first && members.is_light(payment.payer);
+                let is_latency = !is_arriving && !members.is_catching_up(payment.payee);
                 self.interrupted_count += u64::from(!is_latency);
                 let is_affected = |node| self.affected_members.is_affected(node, submit_us);
                 let is_unaffected = is_latency && !is_affected(payment.payer) && !is_affected(payment.payee);

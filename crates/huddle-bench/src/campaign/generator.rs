@@ -94,6 +94,7 @@ impl Generator {
         let min_voters = u8::try_from(3 * self.faulty_count + 1 + self.leave_count).unwrap_or(u8::MAX);
         Group {
             staff_count: 0,
+            has_full_customers: false,
             sync_ms: self.choose_value(&[(0, 7), (5, 1), (30, 1), (150, 1)]),
             poll_interval_ms: 0,
             members: self.member_count,

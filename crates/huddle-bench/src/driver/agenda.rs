@@ -1,9 +1,10 @@
 //! The actions that a group's driver has planned.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use huddle_types::{Instant, Invite};
+use huddle_types::{CustomerCode, Instant, Invite};
 use rand::{Rng, RngExt};
 
 use super::faults::PlannedFault;
@@ -13,6 +14,7 @@ use crate::scenario::FaultKind;
 pub(super) enum Action {
     CreateGroup,
     Join(Box<Invite>),
+    StartCustomer(Arc<CustomerCode>),
     SetRate(f64),
     SetChurn {
         hourly_ratio: f64,

@@ -7,7 +7,7 @@ use huddle_engine::EntryPage;
 use huddle_types::Instant;
 
 use super::group::Group;
-use super::member::Presence;
+use super::member::Member;
 use crate::backend::{Command, NodeId, Outcome};
 use crate::history::Content;
 
@@ -33,10 +33,10 @@ impl Group {
         if !self.is_converged() {
             self.notes.insert(format!("group {} has not converged: {}", self.index, self.describe_members()));
         }
-        for node in self.select_nodes(|member| member.presence == Presence::Present) {
+        for node in self.select_nodes(Member::is_present_replica) {
             self.send_audit_request(node, Command::ReadMetrics);
         }
-        for node in self.list_active_nodes() {
+        for node in self.select_nodes(|member| member.is_honest() && member.is_present_replica()) {
             self.send_audit_request(node, Command::ReadForkProofs);
         }
         let statuses = self.list_active_nodes().into_iter().filter_map(|node| Some((node, self.get_status(node)?)));

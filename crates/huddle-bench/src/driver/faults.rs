@@ -97,7 +97,9 @@ impl Group {
             FaultKind::Leave | FaultKind::Sleep => {
                 self.get_member_mut(node).presence =
                     Presence::Stopping { kind, is_permanent: duration_s.is_none() || kind == FaultKind::Leave };
-                self.send_command(node, if kind == FaultKind::Leave { Command::Leave } else { Command::Sleep });
+                if !self.members[&node].is_light {
+                    self.send_command(node, if kind == FaultKind::Leave { Command::Leave } else { Command::Sleep });
+                }
                 self.add_record(self.now, node, Content::Notice);
             }
             _ => self.remove_member(node, kind, duration_s.is_none()),
@@ -125,6 +127,7 @@ impl Group {
     }
 
     pub(super) fn end_fault(&mut self, node: NodeId, kind: FaultKind) {
+        let customer_code = self.joining.customer_code.clone();
         let member = self.get_member_mut(node);
         member.conditions.remove(&kind);
         let commands = match (kind, member.presence) {
@@ -136,6 +139,7 @@ impl Group {
             (FaultKind::Sleep, _) => vec![Command::Resume, Command::Wake],
             (FaultKind::Pause, _) => vec![Command::Resume],
             (FaultKind::Disconnect, _) => vec![Command::SetRadioFault(RadioFault::Disconnect(false))],
+            (FaultKind::WipeDisk, _) if member.is_light => Vec::from_iter(customer_code.map(Command::StartCustomer)),
             (FaultKind::WipeDisk, _) => Vec::from_iter(member.invite.clone().map(Command::Join)),
             (FaultKind::RollbackDisk, _) => vec![Command::RestoreDisk, Command::Restart],
             _ => vec![Command::Restart],
@@ -161,6 +165,8 @@ impl Group {
         if cause.is_disk_loss() {
             self.abandon_submissions(node);
             self.submit_top_up(node);
+        } else if cause.is_restart() {
+            self.await_purchases(node);
         }
         if self.stage == Stage::Loaded {
             // As a separate action, it follows the return of all members that are due at the same time.

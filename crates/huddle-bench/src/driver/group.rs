@@ -159,7 +159,7 @@ impl Group {
         self.plan_load();
         self.plan_churn();
         self.plan_faults();
-        for node in self.list_active_nodes() {
+        for node in self.select_nodes(|member| member.is_honest() && member.is_present_replica()) {
             self.send_command(node, Command::ReadMetrics);
         }
     }
@@ -181,6 +181,7 @@ impl Group {
     pub fn is_converged(&self) -> bool {
         let Some(length) = self.settled_length else { return false };
         self.members.values().filter(|member| member.is_honest()).all(|member| match member.presence {
+            Presence::Present if member.is_light => true,
             Presence::Present => member.status.as_ref().is_some_and(|status| {
                 (member.is_participating() || status.phase == Phase::Dissolved)
                     && status.pending_count == 0
@@ -232,6 +233,7 @@ impl Group {
         self.retry_submissions();
         self.request_invites();
         self.admit_customers();
+        self.release_customers();
         self.appoint_hosts();
         while let Some((time, action)) = self.agenda.pop_action(deadline) {
             self.now = self.now.max(time);
@@ -244,6 +246,7 @@ impl Group {
         match action {
             Action::CreateGroup => self.create_group(),
             Action::Join(invite) => self.join_group(invite),
+            Action::StartCustomer(code) => self.start_customer(code),
             Action::SetRate(transfers_per_s) => {
                 self.add_group_record(self.now, Content::PhaseBoundary);
                 self.set_rate(transfers_per_s);
@@ -275,7 +278,7 @@ impl Group {
         let interval = Duration::from_secs_f64(interval_s.max(1.0));
         for (&node, member) in &mut self.members {
             member.is_returning = member.is_returning && self.analysis.is_catching_up(node);
-            if member.presence == Presence::Present && (member.is_returning || member.next_sample_time <= self.now) {
+            if member.is_present_replica() && (member.is_returning || member.next_sample_time <= self.now) {
                 member.next_sample_time = self.now + interval;
                 self.commands.push((self.now, node, Command::ReadStatus));
             }

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::iter;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use huddle_engine::{GroupSettings, Request};
 use huddle_radio::Placement;
-use huddle_types::{BearerTicket, Currency, Instant, Invite, KeySeed, SecretKey};
+use huddle_types::{BearerTicket, Currency, CustomerCode, Instant, Invite, KeySeed, SecretKey};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
@@ -31,6 +32,8 @@ pub(super) struct Joining {
     pub customer_count: usize,
     /// Unanswered requests for invites.
     pub request_count: usize,
+    /// What the customers without a ledger scan, once the founder has made it.
+    pub customer_code: Option<Arc<CustomerCode>>,
     /// The attack, if any, of each initial member that has yet to join, from the back.
     initial_attacks: Vec<Option<Byzantine>>,
     next_appointment_time: Instant,
@@ -40,7 +43,8 @@ pub(super) struct Joining {
 impl Joining {
     pub fn new(scenario: &Scenario, mut rng: Xoshiro256PlusPlus) -> Self {
         let attacks = scenario.byzantine.iter().flat_map(|&section| iter::repeat_n(Some(section), section.count));
-        let mut initial_attacks = Vec::from_iter(attacks.chain(iter::repeat(None)).take(scenario.group.members - 1));
+        let mut initial_attacks =
+            Vec::from_iter(attacks.chain(iter::repeat(None)).take(scenario.group.count_replicas() - 1));
         initial_attacks.shuffle(&mut rng);
         // The founder gets an invite too, in case it loses its disk.
         let waiting_count = count_invited_members(scenario);
@@ -49,6 +53,7 @@ impl Joining {
             waiting_count,
             customer_count,
             request_count: 0,
+            customer_code: None,
             initial_attacks,
             next_appointment_time: Instant(0),
             rng,
@@ -67,7 +72,8 @@ impl Group {
         let is_ready = |member: &Member| {
             member.funding == Funding::Final
                 && member.is_participating()
-                && member.status.as_ref().is_some_and(|status| status.voter_count as usize == voter_count)
+                && (member.is_light
+                    || member.status.as_ref().is_some_and(|status| status.voter_count as usize == voter_count))
         };
         self.get_invite().is_some() && self.members.len() == member_count && self.members.values().all(is_ready)
     }
@@ -90,11 +96,17 @@ impl Group {
     pub(super) fn admit_customers(&mut self) {
         while self.joining.customer_count > 0
             && self.members.len() >= self.scenario.group.staff_count
-            && let Some(invite) = self.get_invite()
+            && let Some(action) = self.build_customer_arrival()
         {
-            let code = Invite { secret: None, ..invite.clone() };
             self.joining.customer_count -= 1;
-            self.agenda.insert_action(self.now, Action::Join(Box::new(code)));
+            self.agenda.insert_action(self.now, action);
+        }
+    }
+
+    fn build_customer_arrival(&self) -> Option<Action> {
+        match self.scenario.group.has_light_customers() {
+            true => self.joining.customer_code.clone().map(Action::StartCustomer),
+            false => Some(Action::Join(Box::new(Invite { secret: None, ..self.get_invite()?.clone() }))),
         }
     }
 
@@ -128,6 +140,9 @@ impl Group {
         if self.get_invite().is_none() {
             self.get_member_mut(host).invite = Some(invite);
             self.submit_top_up(host);
+            if self.scenario.group.has_light_customers() {
+                self.send_command(host, Command::CreateCustomerCode);
+            }
         } else {
             self.agenda.insert_action(self.now, Action::Join(invite));
         }
@@ -167,7 +182,7 @@ impl Group {
         self.select_nodes(|member| member.is_host && member.is_connected_voter())
     }
 
-    fn add_member(&mut self, attack: Option<Byzantine>, is_customer: bool) -> NodeId {
+    pub(super) fn add_member(&mut self, attack: Option<Byzantine>, is_customer: bool) -> NodeId {
         let id = NodeId(self.id_counters.node.fetch_add(1, Ordering::Relaxed));
         let secret_key = SecretKey::from_seed(self.joining.rng.random());
         let key = secret_key.get_public_key();
@@ -185,6 +200,8 @@ impl Group {
         let (behavior, value) = (attack.map(|section| section.behavior), self.scenario.group.initial_balance);
         let ticket = is_customer
             .then(|| BearerTicket::issue(Currency::default(), value, KeySeed(self.joining.rng.random()), &self.issuer));
+        // The log names a customer without a ledger by its ticket.
+        self.nodes_by_key.extend(ticket.iter().map(|bearer| (bearer.ticket.key, id)));
         self.new_nodes.push(NodeSpec { id, secret_key, placement, behavior, ticket });
         self.add_record(self.now, id, Content::Join { key, is_honest: attack.is_none() });
         id

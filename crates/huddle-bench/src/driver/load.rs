@@ -87,7 +87,8 @@ impl Group {
     }
 
     fn can_pay(&self, node: NodeId) -> bool {
-        self.members[&node].is_active() && (self.members[&node].is_customer || !self.is_stall())
+        let member = &self.members[&node];
+        member.is_active() && (member.is_customer || !self.is_stall()) && (member.has_started || !member.is_light)
     }
 
     fn draw_payment(&mut self, payer: NodeId) -> Option<Payment> {

@@ -43,6 +43,11 @@ pub(super) struct Member {
     pub is_host: bool,
     /// Whether it joined a stall with a ticket.
     pub is_customer: bool,
+    /// Whether it is a customer without a ledger, and whether its node has run.
+    pub is_light: bool,
+    pub has_started: bool,
+    /// The purchases of such a customer that have no result.
+    pub unanswered: BTreeSet<TransferId>,
     /// Whether it has returned and has not caught up since.
     pub is_returning: bool,
     pub funding: Funding,
@@ -69,6 +74,9 @@ impl Member {
             has_account: false,
             is_host: false,
             is_customer: false,
+            is_light: false,
+            has_started: false,
+            unanswered: BTreeSet::new(),
             is_returning: false,
             funding: Funding::Submitted,
             status: None,
@@ -90,6 +98,11 @@ impl Member {
         self.is_honest() && self.presence == Presence::Present
     }
 
+    /// Returns whether it is present, and has a status and a log.
+    pub fn is_present_replica(&self) -> bool {
+        self.presence == Presence::Present && !self.is_light
+    }
+
     /// Returns whether it is active, votes, and is not cut off by a partition.
     pub fn is_connected_voter(&self) -> bool {
         self.is_active() && self.get_phase() == Some(Phase::Voting) && !self.conditions.contains(&FaultKind::Partition)
@@ -97,7 +110,7 @@ impl Member {
 
     /// Returns whether its phase is the one that it keeps while it is present and current.
     pub fn is_participating(&self) -> bool {
-        self.get_phase() == Some(if self.is_customer { Phase::Following } else { Phase::Voting })
+        self.has_started || self.get_phase() == Some(if self.is_customer { Phase::Following } else { Phase::Voting })
     }
 
     pub fn get_phase(&self) -> Option<Phase> {

@@ -4,6 +4,7 @@ mod agenda;
 mod airtime;
 mod audit;
 mod churn;
+mod customers;
 mod faults;
 mod group;
 mod joining;

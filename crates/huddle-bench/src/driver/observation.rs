@@ -13,7 +13,7 @@ use crate::history::{Content, LogEntry};
 use crate::scenario::FaultKind;
 
 /// Stands for an account or voter that is no node of the run.
-const UNKNOWN_NODE: NodeId = NodeId(u32::MAX);
+pub(super) const UNKNOWN_NODE: NodeId = NodeId(u32::MAX);
 
 impl Group {
     pub(super) fn handle_observation(&mut self, Observation { time, node, outcome }: Observation) {
@@ -22,6 +22,9 @@ impl Group {
             Outcome::Status(status) => self.handle_status(time, node, status),
             Outcome::Entry(entry) => self.handle_entry(time, node, &entry),
             Outcome::Accepted(id) => self.handle_acknowledgement(node, &id),
+            Outcome::CustomerStarted => self.handle_customer_start(node),
+            Outcome::Purchase(view) => self.handle_purchase(time, node, &view),
+            Outcome::CustomerCode(code) => self.joining.customer_code = Some(code),
             Outcome::Invite(invite) => self.handle_invite(node, invite),
             Outcome::Prefix(LogHead { length, root }) => {
                 self.add_record(time, node, Content::Prefix { position: length, log_root: root });
@@ -68,8 +71,12 @@ impl Group {
         match command {
             Command::Submit(id, request) => self.handle_refusal(time, node, (id, request), code),
             Command::CreateInvite => self.joining.request_count -= 1,
+            Command::AwaitPurchase(_) if code == "unreachable" => {}
+            Command::AwaitPurchase(id) => self.handle_crash(time, node, format!("lost the purchase {id}: {code}")),
             Command::ReadStatus => {}
-            Command::Create(_) | Command::Join(_) => self.handle_crash(time, node, format!("cannot join: {code}")),
+            Command::Create(_) | Command::Join(_) | Command::CreateCustomerCode => {
+                self.handle_crash(time, node, format!("cannot join: {code}"))
+            }
             Command::ReadPrefix(_) | Command::ReadLog(_) => {
                 self.notes.insert(format!("the audit of the log of {node} is incomplete: {code}"));
             }
@@ -177,7 +184,7 @@ impl Group {
     fn find_node(&mut self, label: &AccountLabel) -> NodeId {
         match label.key.and_then(|key| self.nodes_by_key.get(&key)) {
             Some(&node) => {
-                self.nodes_by_account.insert(label.id, node);
+                self.nodes_by_account.extend((label.id != AccountLabel::NO_ACCOUNT).then_some((label.id, node)));
                 node
             }
             None => self.nodes_by_account.get(&label.id).copied().unwrap_or(UNKNOWN_NODE),

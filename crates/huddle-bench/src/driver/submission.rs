@@ -34,6 +34,7 @@ impl Group {
         let request = self.build_request(payment);
         let payer = self.get_member_mut(payment.payer);
         payer.unacknowledged.insert(id);
+        payer.unanswered.extend(payer.is_light.then_some(id));
         if payer.funding == Funding::Submitted {
             payer.retry_queue.push_back((create_submission_id(id), request));
         } else {
@@ -43,7 +44,19 @@ impl Group {
     }
 
     fn build_request(&self, payment: Payment) -> Request {
-        Request::Transfer { payee: self.get_key(payment.payee), amount: payment.amount, reference: String::new() }
+        let (payee, amount, reference) = (self.get_key(payment.payee), payment.amount, String::new());
+        match self.members[&payment.payer].is_light {
+            true => Request::Purchase { payee, amount, reference, ticket: None, timeout_s: None },
+            false => Request::Transfer { payee, amount, reference },
+        }
+    }
+
+    /// Returns the payment from which [`Self::build_request`] has made the `request` of `payer`.
+    pub(super) fn find_payment(&self, payer: NodeId, request: &Request) -> Option<Payment> {
+        let (&Request::Transfer { payee, amount, .. } | &Request::Purchase { payee, amount, .. }) = request else {
+            return None;
+        };
+        Some(Payment { payer, payee: *self.nodes_by_key.get(&payee)?, amount })
     }
 
     /// Repeats the acknowledged transfers of `payer` that are not final and may have failed or lapsed, to learn whether they have.
@@ -95,24 +108,31 @@ impl Group {
         submission: (SubmissionId, Request),
         code: String,
     ) {
-        let is_dissolved = code == "dissolved" && self.members[&node].get_phase() == Some(Phase::Dissolved);
+        let is_witness = |&(&each, _): &(&NodeId, _)| each == node || self.members[&node].is_light;
+        let is_dissolved = code == "dissolved"
+            && self.members.iter().filter(is_witness).any(|(_, member)| member.get_phase() == Some(Phase::Dissolved));
         if submission.0.as_str() == TOP_UP_ID && is_dissolved {
             return self.handle_acknowledgement(node, &submission.0);
         } else if submission.0.as_str() == TOP_UP_ID {
             return self.get_member_mut(node).retry_queue.push_front(submission);
         }
-        let (Ok(id), &Request::Transfer { payee, amount, .. }) = (submission.0.as_str().parse(), &submission.1) else {
+        let (Ok(id), Some(payment)) = (submission.0.as_str().parse(), self.find_payment(node, &submission.1)) else {
             return;
         };
-        let payee = self.nodes_by_key[&payee];
+        // The wait for a result has ended with the node's process.
+        if code == "unreachable" && self.members[&node].is_light && !self.members[&node].unacknowledged.contains(&id) {
+            return;
+        }
         let is_lapsed = code == "lapsed" && self.analysis.can_have_lapsed(id, time.0);
-        let is_permanent =
-            is_dissolved || is_lapsed || code == "unknown_account" && self.members[&payee].presence == Presence::Gone;
+        let is_permanent = is_dissolved
+            || is_lapsed
+            || code == "unknown_account" && self.members[&payment.payee].presence == Presence::Gone;
         self.add_record(time, node, Content::Refusal { id, code, is_permanent });
         let payer = self.get_member_mut(node);
         if is_permanent {
             payer.unacknowledged.remove(&id);
-            self.matcher.remove_submission(id, Payment { payer: node, payee, amount });
+            payer.unanswered.remove(&id);
+            self.matcher.remove_submission(id, payment);
         } else if payer.unacknowledged.contains(&id) {
             payer.retry_queue.push_back(submission);
         }
@@ -137,6 +157,7 @@ impl Group {
     pub(super) fn abandon_submissions(&mut self, node: NodeId) {
         let member = self.get_member_mut(node);
         member.unacknowledged.clear();
+        member.unanswered.clear();
         member.retry_queue.clear();
     }
 }

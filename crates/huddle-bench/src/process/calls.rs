@@ -1,24 +1,64 @@
 //! Client calls over a node's HTTP API.
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail};
-use huddle_api::{EntryQuery, GroupClient, Order, Scope, StreamQuery, Update};
-use huddle_engine::PageQuery;
+use huddle_api::{EntryQuery, GroupClient, Order, Scope, StallPayment, StreamQuery, Update};
+use huddle_engine::{PageQuery, Request};
+use huddle_types::CustomerCode;
 
 use crate::backend::{Command, Outcome};
 
-/// Executes the client call `command`. `client` is `None` while the node is stopped.
-pub(super) async fn execute_call(client: Option<GroupClient>, command: Command) -> Result<Option<Outcome>> {
-    let result = match client {
-        Some(client) => send_request(&client, &command).await,
-        None => Err(huddle_api::Error::StreamClosed.into()),
+/// The stall's code and the name with which a customer without a ledger pays.
+#[derive(Clone)]
+pub(super) struct CustomerProfile {
+    pub code: Arc<CustomerCode>,
+    pub name: String,
+}
+
+/// Executes the client call `command`, and records its outcomes. `client` is `None` while the node is stopped.
+pub(super) async fn execute_call(
+    client: Option<GroupClient>,
+    customer: Option<CustomerProfile>,
+    command: Command,
+    record_outcome: impl Fn(Outcome),
+) -> Result<()> {
+    let result = match (client, customer) {
+        (Some(client), Some(customer)) => send_customer_request(&client, customer, &command, &record_outcome).await,
+        (Some(client), None) => send_request(&client, &command).await,
+        (None, _) => Err(huddle_api::Error::StreamClosed.into()),
     };
-    result.or_else(|error| {
+    let outcome = result.or_else(|error| {
         let code = match error.downcast()? {
             huddle_api::Error::Refused(detail) => detail.code,
             _ => "unreachable".to_owned(),
         };
-        Ok(Some(Outcome::Failed { command: Box::new(command), code }))
-    })
+        anyhow::Ok(Some(Outcome::from_failure(command, &code)))
+    });
+    outcome.map(|outcome| outcome.into_iter().for_each(record_outcome))
+}
+
+/// Returns the last outcome of a call of a customer without a ledger, and records the earlier ones.
+async fn send_customer_request(
+    client: &GroupClient,
+    CustomerProfile { code, name }: CustomerProfile,
+    command: &Command,
+    record_outcome: impl Fn(Outcome),
+) -> Result<Option<Outcome>> {
+    let id = match command.clone() {
+        Command::Submit(id, Request::Purchase { amount, reference, ticket, timeout_s, .. }) => {
+            let (code, is_new_id) = (code.to_string(), false);
+            let payment = StallPayment { id, code, amount, name, reference, ticket, timeout_s, is_new_id };
+            client.get_node_client().pay_stall(&payment).await?;
+            record_outcome(Outcome::Accepted(payment.id.clone()));
+            payment.id
+        }
+        Command::AwaitPurchase(id) => id,
+        // The stall is unknown until the first purchase.
+        Command::Wake => return Ok(client.wake().await.ok().and(None)),
+        _ => bail!("{command:?} is not a call of a customer without a ledger"),
+    };
+    Ok(Some(Outcome::from_purchase(client.wait_for_outcome(&id).await?)))
 }
 
 async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<Outcome>> {
@@ -30,6 +70,9 @@ async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<
         Command::ConfirmDevice => client.get_node_client().confirm_device().await.map(|_| None)?,
         Command::Submit(id, request) => Some(Outcome::from_submission(client.submit(id, request).await?)),
         Command::CreateInvite => Some(Outcome::Invite(Box::new(client.create_invite().await?.invite.parse()?))),
+        Command::CreateCustomerCode => {
+            Some(Outcome::CustomerCode(Arc::new(client.create_stall_code().await?.invite.parse()?)))
+        }
         Command::ReadStatus => Some(Outcome::Status(Box::new(client.get_status().await?))),
         Command::ReadPrefix(length) => Some(Outcome::Prefix(client.get_log_head(Some(*length)).await?)),
         Command::ReadLog(position) => {

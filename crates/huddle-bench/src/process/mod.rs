@@ -1,7 +1,7 @@
 //! The `run` backend: one `huddle` process per member, with real UDP, disks and HTTP.
 
 mod calls;
-mod disk;
+pub(crate) mod disk;
 mod launch;
 mod resources;
 mod worker;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use huddle_api::{GroupClient, JoinRequest, NewTicket, NodeLaunch, NodeProcess};
 use huddle_node::{KEY_FILE_NAME, store_key};
 use huddle_types::{GroupId, Instant};
@@ -32,6 +32,7 @@ pub(super) struct Worker {
     spec: NodeSpec,
     process: Option<NodeProcess>,
     group_id: Option<GroupId>,
+    customer: Option<calls::CustomerProfile>,
     /// The position from which the next stream resumes.
     cursor: u64,
     /// Holds the task that reads the running process's stream.
@@ -52,6 +53,7 @@ impl Worker {
             spec,
             process: None,
             group_id: None,
+            customer: None,
             cursor: 0,
             stream: JoinSet::new(),
             calls: JoinSet::new(),
@@ -83,7 +85,14 @@ impl Worker {
                     self.cursor = cursor;
                     self.report_crash(error.into()).await?;
                 }
-                _ = disk_samples.tick() => self.sample_disk_usage(),
+                _ = disk_samples.tick() => {
+                    self.sample_disk_usage();
+                    // A customer without a ledger has no stream whose end would show its exit.
+                    let mut processes = self.process.iter_mut().filter(|_| self.customer.is_some());
+                    if processes.any(|process| process.poll_exit().is_ok_and(|status| status.is_some())) {
+                        self.report_crash(anyhow!("the node has exited")).await?;
+                    }
+                }
             }
         }
         self.kill_process().await?;
@@ -93,7 +102,9 @@ impl Worker {
     async fn execute_command(&mut self, command: Command) -> Result<()> {
         let data_directory = &self.launch.data_directory;
         match command {
-            Command::Create(_) | Command::Join(_) | Command::Restart => self.start_node(command).await?,
+            Command::Create(_) | Command::Join(_) | Command::StartCustomer(_) | Command::Restart => {
+                self.start_node(command).await?
+            }
             Command::Kill { .. } => self.kill_process().await?,
             Command::Remove => {
                 self.kill_process().await?;
@@ -113,10 +124,8 @@ impl Worker {
                 self.signal_attack()?;
             }
             call => {
-                let (client, record_outcome) = (self.get_client(), self.create_recorder());
-                self.calls.spawn(async move {
-                    calls::execute_call(client, call).await.map(|outcome| outcome.into_iter().for_each(record_outcome))
-                });
+                let (client, customer) = (self.get_client(), self.customer.clone());
+                self.calls.spawn(calls::execute_call(client, customer, call, self.create_recorder()));
             }
         }
         Ok(())
@@ -148,10 +157,21 @@ impl Worker {
                 let request = JoinRequest { invite: invite.to_string(), name: self.spec.id.to_string() };
                 self.group_id = Some(client.join_group(&request).await?.group_id);
             }
+            Command::StartCustomer(code) => {
+                self.group_id = Some(code.stall.genesis.compute_group_id());
+                self.customer = Some(calls::CustomerProfile { code, name: self.spec.id.to_string() });
+            }
             _ => {}
         }
-        let group_client = self.get_client().context("the node was restarted before it had a group")?;
-        self.stream.spawn(calls::forward_updates(group_client, self.cursor, self.create_recorder()));
+        if let Some(bearer) = self.spec.ticket.as_ref().filter(|_| self.customer.is_some()) {
+            if client.list_tickets().await?.is_empty() {
+                client.add_ticket(&NewTicket { ticket: bearer.to_string() }).await?;
+            }
+            self.harness.record_outcome(self.spec.id, Outcome::CustomerStarted);
+        } else {
+            let group_client = self.get_client().context("the node was restarted before it had a group")?;
+            self.stream.spawn(calls::forward_updates(group_client, self.cursor, self.create_recorder()));
+        }
         self.send_clock_offset();
         self.signal_attack()
     }

@@ -92,6 +92,9 @@ pub struct Group {
     /// founder from a ticket.
     #[serde(default)]
     pub staff_count: usize,
+    /// Whether a stall's customers join it and follow its ledger, as they do with an invite that has no secret.
+    #[serde(default)]
+    pub has_full_customers: bool,
     /// Minor units credited to each member, joiners too. In a stall, the value of each ticket and the draw limit.
     #[serde(default = "get_default_initial_balance")]
     pub initial_balance: u64,
@@ -104,6 +107,18 @@ pub struct Group {
     /// How long a simulated node collects datagrams before it processes them, unless a timer or a command comes first.
     #[serde(default)]
     pub poll_interval_ms: u64,
+}
+
+impl Group {
+    /// Returns whether the group is a stall whose customers hold no ledger.
+    pub fn has_light_customers(&self) -> bool {
+        self.staff_count > 0 && !self.has_full_customers
+    }
+
+    /// Returns how many of the initial members run an engine.
+    pub fn count_replicas(&self) -> usize {
+        if self.has_light_customers() { self.staff_count } else { self.members }
+    }
 }
 
 /// The `[load]` section: Poisson arrivals between honest members that are present and awake.

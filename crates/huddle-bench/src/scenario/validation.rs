@@ -42,7 +42,7 @@ impl Scenario {
             ("churn.silent_ratio", churn.silent_ratio, RATIO),
             ("churn.asleep_ratio", churn.asleep_ratio, 0.0..=0.99),
             ("churn.sleep_mean_s", churn.sleep_mean_s, 0.1..=*SECONDS.end()),
-            ("the sum of byzantine.count", dishonest_count, 0.0..=group.members as f64 - 1.0),
+            ("the sum of byzantine.count", dishonest_count, 0.0..=group.count_replicas() as f64 - 1.0),
         ];
         ranges.into_iter().try_for_each(|(key, value, range)| check_range(key, value, range))?;
         self.radio.validate()?;

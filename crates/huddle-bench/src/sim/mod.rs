@@ -4,6 +4,7 @@
 //! The nodes run each window independently, on any number of threads. Their frames then enter the radio in the order of
 //! time and node id, which makes the result independent of the thread count.
 
+mod customer;
 mod node;
 mod scheduler;
 mod tickets;
@@ -68,6 +69,8 @@ impl Simulation {
     /// Creates the radio of `scenario`, with no nodes.
     pub fn new(scenario: &Scenario, thread_count: usize) -> Result<Self> {
         scenario.validate()?;
+        // Each customer without a ledger keeps three files open.
+        rlimit::increase_nofile_limit(u64::MAX)?;
         let environment = Environment {
             seed: scenario.seed,
             medium: scenario.radio.medium,
@@ -206,7 +209,7 @@ impl Backend for Simulation {
 
     fn measure_resources(&mut self) -> Result<ResourceUsage> {
         let honest_nodes = self.nodes.iter().filter(|node| node.spec.behavior.is_none());
-        let disk_bytes_max = honest_nodes.map(|node| node.disk_bytes_max).max().unwrap_or(0);
+        let disk_bytes_max = honest_nodes.map(Node::measure_disk_usage).max().unwrap_or(0);
         Ok(ResourceUsage { disk_bytes_max, ..ResourceUsage::default() })
     }
 }

@@ -9,16 +9,17 @@ use std::time::Duration;
 use huddle_engine::{Config, Engine, EntryView, Hook, NewGroup, Notification, PageQuery, Request, SubmissionId};
 use huddle_radio::RadioFault;
 use huddle_store::{MemoryDisk, Store};
-use huddle_types::{Admission, Hash, Instant, Medium, PeerId, Transmit, Verifier};
+use huddle_types::{Admission, CustomerCode, Hash, Instant, Medium, PeerId, Transmit, Verifier};
 
+use super::customer::Customer;
 use super::tickets::MemoryTickets;
 use crate::backend::{Command, NodeSpec, Observation, Outcome};
 use crate::byzantine::create_attack;
 
 /// The wall clock at the start of every simulation: 2027-01-15.
-const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
+pub(super) const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;
 /// The datagrams that a paused node's socket buffers.
-const SOCKET_CAPACITY: usize = 256;
+pub(super) const SOCKET_CAPACITY: usize = 256;
 /// The shortest interval between two timer wake-ups, so that virtual time advances even if a timer is always due.
 const TIMER_RESOLUTION: Duration = Duration::from_micros(100);
 
@@ -64,13 +65,15 @@ pub(super) struct Node {
     pub disk: MemoryDisk,
     /// Holds the rollback counter, which neither a wipe nor a restore of `disk` affects.
     pub counter_disk: MemoryDisk,
-    pub disk_bytes_max: u64,
+    disk_bytes_max: u64,
     pub radio_actions: Vec<(Instant, RadioAction)>,
     pub observations: Vec<Observation>,
     /// The time for which each datagram keeps the process busy.
     pub processing_time: Duration,
     environment: Arc<Environment>,
     process: Option<Box<Process>>,
+    /// Takes the place of `process` and of the disks from [`Command::StartCustomer`] on.
+    customer: Option<Box<Customer>>,
     tickets: Arc<MemoryTickets>,
     disk_copy: Option<(MemoryDisk, MemoryTickets)>,
     inputs: VecDeque<(Instant, Input)>,
@@ -97,6 +100,7 @@ impl Node {
             processing_time: Duration::ZERO,
             environment,
             process: None,
+            customer: None,
             tickets: Arc::new(MemoryTickets::new(None)),
             disk_copy: None,
             inputs: VecDeque::new(),
@@ -149,9 +153,15 @@ impl Node {
 
     fn run_next_input(&mut self) {
         let now = self.now;
-        match self.inputs.pop_front_if(|&mut (time, _)| time <= now) {
-            Some((_, Input::Command(command))) => self.run_command(*command),
-            Some((_, Input::Datagram(source, datagram))) => {
+        let input = self.inputs.pop_front_if(|&mut (time, _)| time <= now).map(|(_, input)| input);
+        let is_customer_start =
+            matches!(&input, Some(Input::Command(command)) if matches!(**command, Command::StartCustomer(_)));
+        if self.customer.is_some() || is_customer_start {
+            return self.run_customer_input(input).unwrap_or_else(|error| self.report_crash(format!("{error:#}")));
+        }
+        match input {
+            Some(Input::Command(command)) => self.run_command(*command),
+            Some(Input::Datagram(source, datagram)) => {
                 self.receive_datagram(source, datagram);
                 if !self.environment.poll_interval.is_zero() && self.timeout.is_some() {
                     self.timeout = self.timeout.min(Some(now + self.environment.poll_interval));
@@ -169,6 +179,38 @@ impl Node {
             }
         }
         self.poll_engine();
+    }
+
+    /// `None` stands for the timer.
+    fn run_customer_input(&mut self, input: Option<Input>) -> anyhow::Result<()> {
+        if let (None, Some(Input::Command(command))) = (&self.customer, &input)
+            && let Command::StartCustomer(code) = &**command
+        {
+            self.customer = Some(Box::new(Customer::new(self.spec.clone(), self.environment.clone(), code.clone())?));
+        }
+        let customer = self.customer.as_mut().expect("the customer has started");
+        match input {
+            None => {
+                self.earliest_timeout = self.now + TIMER_RESOLUTION;
+                customer.handle_timeout(self.now);
+            }
+            Some(Input::Datagram(source, datagram)) => customer.handle_datagram(self.now, source, datagram),
+            Some(Input::Command(command)) if matches!(*command, Command::Remove | Command::SetRadioFault(_)) => {
+                self.run_command(*command);
+            }
+            Some(Input::Command(command)) => customer.handle_command(self.now, *command)?,
+        }
+        let Some(customer) = &mut self.customer else { return Ok(()) };
+        let (transmits, outcomes) = customer.poll_outputs();
+        self.timeout = customer.poll_timeout().map(|timeout| timeout.max(self.now).max(self.earliest_timeout));
+        self.radio_actions.extend(transmits.into_iter().map(|transmit| (self.now, RadioAction::Transmit(transmit))));
+        outcomes.into_iter().for_each(|outcome| self.report_outcome(outcome));
+        Ok(())
+    }
+
+    /// Returns the largest size of the data on its disk.
+    pub fn measure_disk_usage(&self) -> u64 {
+        self.disk_bytes_max.max(self.customer.as_ref().map_or(0, |customer| customer.measure_disk_usage()))
     }
 
     fn receive_datagram(&mut self, source: PeerId, datagram: Arc<[u8]>) {
@@ -337,7 +379,7 @@ impl Node {
         for (id, request) in self.process.take().into_iter().flat_map(|process| process.open_submissions) {
             self.report_failure(Command::Submit(id, request), "unreachable");
         }
-        self.timeout = None;
+        (self.disk_bytes_max, self.customer, self.timeout) = (self.measure_disk_usage(), None, None);
     }
 
     fn run_client_call(&mut self, command: Command) {
@@ -374,7 +416,7 @@ impl Node {
     }
 
     fn report_failure(&mut self, command: Command, code: &str) {
-        self.report_outcome(Outcome::Failed { command: Box::new(command), code: code.into() });
+        self.report_outcome(Outcome::from_failure(command, code));
     }
 
     fn report_crash(&mut self, reason: String) {
@@ -408,6 +450,11 @@ fn call_api(process: &mut Process, now: Instant, command: &Command) -> huddle_en
             return Ok(None);
         }
         Command::CreateInvite => Outcome::Invite(Box::new(engine.create_invite(now)?)),
+        Command::CreateCustomerCode => {
+            let code =
+                CustomerCode { stall: engine.create_customer_code(now)?, failover_stalls: Vec::new(), price: None };
+            Outcome::CustomerCode(Arc::new(code))
+        }
         Command::ReadStatus => Outcome::Status(Box::new(engine.get_status(now))),
         Command::ReadPrefix(length) => Outcome::Prefix(engine.get_log_head_at(*length)?),
         Command::ReadLog(cursor) => Outcome::Log(engine.read_log(create_query(*cursor))?),

@@ -27,7 +27,7 @@ fn forty_stalls_form_at_once_on_one_channel() {
     let settings = "
         duration_s = 1
         formation_timeout_s = 60
-        group = { members = 6, count = 40, staff_count = 4 }
+        group = { members = 6, count = 40, staff_count = 4, has_full_customers = true }
         load.transfers_per_s = 0.2";
     assert_eq!(find_stalled_seed(settings, 2), None);
 }

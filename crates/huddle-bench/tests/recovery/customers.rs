@@ -12,7 +12,11 @@ use crate::TestGroup;
 impl TestGroup {
     pub fn form_stall(staff_count: u32, customer_count: u32, transfers_per_s: f64, seed: u64) -> Self {
         let member_count = staff_count + customer_count;
-        Self::from_settings(&format!("members = {member_count}, staff_count = {staff_count}"), transfers_per_s, seed)
+        Self::from_settings(
+            &format!("members = {member_count}, staff_count = {staff_count}, has_full_customers = true"),
+            transfers_per_s,
+            seed,
+        )
     }
 }
 
@@ -155,7 +159,7 @@ fn a_customer_that_leaves_before_the_stall_has_answered_reports_no_ordered_leave
 /// Bug 806.
 #[test]
 fn a_dishonest_customer_signs_no_event_and_so_needs_no_fork_proof() {
-    let text = "name = 'test'\nduration_s = 40\ngroup = { members = 4, staff_count = 1 }\nload.transfers_per_s = 1\n\
+    let text = "name = 'test'\nduration_s = 40\ngroup = { members = 4, staff_count = 1, has_full_customers = true }\nload.transfers_per_s = 1\n\
                 byzantine = [{ behavior = 'double_spend', count = 1, at_s = 1 }]";
     let mut driver = create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap();
     let report = driver.run_scenario().unwrap();

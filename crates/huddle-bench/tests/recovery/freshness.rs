@@ -134,7 +134,7 @@ fn one_of_many_customers_learns_of_the_closing_over_unicast() {
     for (seed, medium) in (1..=6).zip(["unicast", "shared_unicast"].into_iter().cycle()) {
         let text = format!(
             "name = 'stall'\nseed = {seed}\nduration_s = 1000\nradio.medium = '{medium}'\n\
-             group = {{ members = 14, staff_count = 1 }}\nload.transfers_per_s = 0"
+             group = {{ members = 14, staff_count = 1, has_full_customers = true }}\nload.transfers_per_s = 0"
         );
         let mut driver = create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap();
         driver.form_groups().unwrap();
@@ -147,7 +147,7 @@ fn customers_that_stay_in_range_learn_of_the_closing_over_unicast() {
     for (seed, medium) in (1..=4).zip(["unicast", "shared_unicast"].into_iter().cycle()) {
         let text = format!(
             "name = 'stall'\nseed = {seed}\nduration_s = 1000\nradio.medium = '{medium}'\n\
-             group = {{ members = 12, staff_count = 4 }}\nload.transfers_per_s = 0"
+             group = {{ members = 12, staff_count = 4, has_full_customers = true }}\nload.transfers_per_s = 0"
         );
         let mut group = TestGroup(create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap());
         group.0.form_groups().unwrap();

@@ -10,8 +10,7 @@ use huddle_engine::message::{CarryRequest, ClockQuery, Message};
 use huddle_link::{Link, LinkConfig, MemberId, Recipient};
 use huddle_types::{AccountId, Entries, GroupId, Item, Medium, Operation, SecretKey, SignedEntries, VoterId, codec};
 
-const SCENARIO: &str =
-    "name = 'test'\nduration_s = 20\ndrain_s = 10\ngroup = { members = 10, staff_count = 4 }\nload.transfers_per_s = 1";
+const SCENARIO: &str = "name = 'test'\nduration_s = 20\ndrain_s = 10\ngroup = { members = 10, staff_count = 4, has_full_customers = true }\nload.transfers_per_s = 1";
 const FLOODER: NodeId = NodeId(9);
 const FOUR_FLOODERS: &[NodeId] = &[NodeId(6), NodeId(7), NodeId(8), NodeId(9)];
 

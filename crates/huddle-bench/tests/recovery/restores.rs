@@ -296,7 +296,7 @@ fn a_node_that_was_expelled_while_away_resolves_its_submissions_and_has_nothing_
 #[test]
 fn customers_follow_a_renewal_of_the_staff_and_its_statement_verifies() {
     for seed in 0..3 {
-        let mut group = TestGroup::from_settings("members = 9, staff_count = 5", 5.0, seed);
+        let mut group = TestGroup::from_settings("members = 9, staff_count = 5, has_full_customers = true", 5.0, seed);
         group.wait_for_voters(0..5);
         group.lose_stores(FaultKind::RollbackDisk, 3..5);
         group.wait_for_voters(3..5);

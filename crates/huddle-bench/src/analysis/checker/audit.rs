@@ -50,6 +50,10 @@ impl Audit {
             Content::Join { .. } if self.joined.is_empty() => {
                 self.joined.insert(node);
             }
+            &Content::Ticket { value } => {
+                self.joined.insert(node);
+                self.balances.insert(node, value.into());
+            }
             Content::Head { position, .. } | Content::Prefix { position, .. } => {
                 self.lengths.insert(node, *position);
             }

@@ -4,6 +4,7 @@ mod audit;
 mod exposure;
 mod finality;
 mod prefix;
+mod receipts;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use self::audit::Audit;
 use self::exposure::Exposure;
 use self::finality::Finality;
 use self::prefix::Prefixes;
+use self::receipts::Receipts;
 use super::members::Members;
 use super::transfers::Transfers;
 use crate::backend::NodeId;
@@ -74,6 +76,7 @@ pub(super) struct Checker {
     prefixes: Prefixes,
     audit: Audit,
     exposure: Exposure,
+    receipts: Receipts,
     rosters: BTreeMap<u64, Vec<NodeId>>,
 }
 
@@ -86,6 +89,7 @@ impl Checker {
             self.prefixes.check_record(record, members),
             self.audit.check_record(record, members, transfers, &self.finality),
             self.exposure.check_record(record, members),
+            self.receipts.check_record(record, &self.rosters, &self.finality),
         ];
         for (promise, message) in verdicts.into_iter().filter_map(Result::err) {
             if self.violations.iter().filter(|known| known.promise == promise).count() < MAX_VIOLATIONS_PER_PROMISE {
@@ -107,6 +111,10 @@ impl Checker {
 
     pub fn count_audited_entries(&self) -> u64 {
         self.audit.entry_count
+    }
+
+    pub fn count_receipts(&self) -> u64 {
+        self.receipts.count_receipts(self.audit.entry_count)
     }
 
     fn check_node(&mut self, record: &Record, members: &Members) -> Verdict {
