@@ -62,7 +62,9 @@ impl Ledger {
         self.schedule.block_count += 1;
         self.state.planner.drain_resume_buckets(elapsed_ms.max(step_ms));
         self.set_record_time(ordering.block_time_ms);
-        self.state.extension.clock.finish_block(&self.genesis, &self.roster, std::mem::take(&mut self.block_times));
+        let (times, leading_events) =
+            (std::mem::take(&mut self.block_times), &mut self.state.v5_extension.leading_events);
+        self.state.extension.clock.finish_block(&self.genesis, &self.roster, times, leading_events);
         self.state.ordering = ordering;
         self.state.height += 1;
 

@@ -3,9 +3,9 @@
 //! Each voter has an offset that maps its event timestamps to the group's clock. An event therefore tells the time even
 //! as the first after an idle period, when the last block is old.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{AccountId, Genesis, PurchaseTerms, Rejection, Roster, TimestampMs};
+use huddle_types::{AccountId, Event, Genesis, PurchaseTerms, Rejection, Roster, Sequence, TimestampMs, VoterId};
 use serde::{Deserialize, Serialize};
 
 use crate::Ledger;
@@ -34,15 +34,32 @@ pub(crate) struct BlockTimes {
     samples_s: BTreeMap<AccountId, i64>,
     /// The group's clock according to the last event.
     event_clock_s: i64,
+    /// The voters whose entry in [`LeadingEvents`] was followed by an event that does not lead.
+    contradicted_voters: BTreeSet<VoterId>,
 }
+
+/// Each voter's first event that leads the group's clock by more than [`CLOCK_TOLERANCE_S`]. Its clock may have jumped, or
+/// it may be the first to speak after an outage. Only another voter's later event tells which.
+pub(crate) type LeadingEvents = BTreeMap<VoterId, Sequence>;
 
 impl GroupClock {
     fn get_reading_s(&self, voter: AccountId, sample_s: i64) -> i64 {
         sample_s.saturating_add(self.offsets_s.get(&voter).copied().unwrap_or(0))
     }
 
+    fn compute_lead_s(&self, voter: AccountId, sample_s: i64) -> i64 {
+        self.get_reading_s(voter, sample_s).saturating_sub(self.elapsed_s.into())
+    }
+
     /// Advances to the latest reading that an honest voter vouches for, and aligns the voters that disagree with it.
-    pub fn finish_block(&mut self, genesis: &Genesis, roster: &Roster, BlockTimes { samples_s, .. }: BlockTimes) {
+    pub fn finish_block(
+        &mut self,
+        genesis: &Genesis,
+        roster: &Roster,
+        times: BlockTimes,
+        leading_events: &mut LeadingEvents,
+    ) {
+        let BlockTimes { samples_s, contradicted_voters, .. } = times;
         let mut readings_s: Vec<_> = samples_s.iter().map(|(&voter, &each)| self.get_reading_s(voter, each)).collect();
         readings_s.sort_unstable_by(|left, right| right.cmp(left));
         let Some(&reading_s) = readings_s.get(roster.voters.len().saturating_sub(1) / 3) else { return };
@@ -55,12 +72,23 @@ impl GroupClock {
         self.elapsed_s = reading_s.min(max_reading_s).clamp(previous_s.into(), u32::MAX.into()) as u32;
         // A block that ends an outage mixes events from before and after it.
         if self.elapsed_s - previous_s <= CLOCK_TOLERANCE_S {
-            for (voter, sample_s) in samples_s {
-                if self.get_reading_s(voter, sample_s).abs_diff(self.elapsed_s.into()) > CLOCK_TOLERANCE_S.into() {
-                    self.offsets_s.insert(voter, i64::from(self.elapsed_s) - sample_s);
+            for voter in &roster.voters {
+                let Some(&sample_s) = samples_s.get(&voter.account) else { continue };
+                let lead_s = self.compute_lead_s(voter.account, sample_s);
+                let is_proven = lead_s < 0 || !genesis.is_v5() || contradicted_voters.contains(&voter.id);
+                if lead_s.unsigned_abs() > CLOCK_TOLERANCE_S.into() && is_proven {
+                    self.offsets_s.insert(voter.account, i64::from(self.elapsed_s) - sample_s);
                 }
             }
         }
+        leading_events.retain(|&id, _| {
+            let is_leading = |account| {
+                samples_s
+                    .get(&account)
+                    .is_none_or(|&each| self.compute_lead_s(account, each) > CLOCK_TOLERANCE_S.into())
+            };
+            roster.find_voter(id).is_some_and(|voter| is_leading(voter.account))
+        });
         self.offsets_s.retain(|&account, _| roster.voters.iter().any(|voter| voter.account == account));
     }
 }
@@ -81,10 +109,24 @@ impl Ledger {
     }
 
     /// Records the timestamp of the event that executes next.
-    pub(crate) fn record_event_time(&mut self, creator: AccountId, timestamp_ms: TimestampMs) {
+    pub(crate) fn record_event_time(&mut self, creator: AccountId, event: &Event) {
+        let timestamp_ms = event.body().timestamp_ms;
         if self.genesis.is_v3() && !self.state.is_dissolved {
             self.block_times.samples_s.insert(creator, self.compute_sample_s(timestamp_ms));
             self.block_times.event_clock_s = self.get_voter_clock_s(creator, timestamp_ms);
+        }
+        if self.genesis.is_v5() && !self.state.is_dissolved {
+            let is_leading =
+                self.block_times.event_clock_s > i64::from(self.get_block_clock_s()) + i64::from(CLOCK_TOLERANCE_S);
+            let leading_events = &mut self.state.v5_extension.leading_events;
+            if is_leading {
+                leading_events.entry(event.id().voter).or_insert(event.id().sequence);
+            } else {
+                let parents = event.body().parents.iter().map(|parent| parent.id);
+                let cited =
+                    parents.filter(|id| leading_events.get(&id.voter).is_some_and(|&first| first <= id.sequence));
+                self.block_times.contradicted_voters.extend(cited.map(|id| id.voter));
+            }
         }
     }
 

@@ -19,7 +19,7 @@ impl Ledger {
     pub fn execute_event(&mut self, event: &Event) -> Vec<LogRecord> {
         let payload = &event.body().payload;
         let Some(&creator) = self.roster.find_voter(event.id().voter) else { return Vec::new() };
-        self.record_event_time(creator.account, event.body().timestamp_ms);
+        self.record_event_time(creator.account, event);
         if payload.is_empty() || !payload.is_within_limits() {
             return Vec::new();
         }

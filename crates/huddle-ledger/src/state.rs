@@ -94,6 +94,7 @@ pub(crate) struct StateExtensionV5 {
     pub dissolve_requesters: BTreeSet<AccountId>,
     /// The tag of the voter id that each waiting account asked for last.
     pub voter_tags: BTreeMap<AccountId, u16>,
+    pub leading_events: crate::clock::LeadingEvents,
 }
 
 impl State {
