@@ -163,7 +163,8 @@ impl Hook for KeyMisuse {
         if context.counters.get("attack_ordered_events") == Some(&1)
             && !std::mem::replace(&mut self.has_sent_events, true)
         {
-            for voter in 0..=context.ledger.next_voter_id().0 {
+            let voters = context.ledger.roster().voters.iter().map(|voter| voter.id.0);
+            for voter in voters.chain([context.ledger.next_voter_id().0]) {
                 context.send_frame(
                     Destination::Broadcast,
                     &build_explicit_frame(&self.sign_event(voter, true), Detail::Hashes),

@@ -146,10 +146,8 @@ impl TestGroup {
 }
 
 /// Counts the members for which the driver has answered the notice `device_unconfirmed`.
-/// Returns the voter id of `node`, which must have signed a recent event.
 fn get_voter_id(driver: &Driver<Simulation>, node: NodeId) -> huddle_types::VoterId {
-    let events = driver.backend.get_engine(node).unwrap().list_recent_events(usize::MAX);
-    huddle_types::VoterId(events.iter().rfind(|event| event.name == node.to_string()).unwrap().voter)
+    driver.backend.get_engine(node).unwrap().get_voter_id().unwrap()
 }
 
 fn count_confirmations(report: &Report) -> usize {

@@ -93,6 +93,11 @@ pub(super) fn get_hook(hook: &mut Option<Box<dyn Hook>>) -> Option<&mut (dyn Hoo
 }
 
 impl Engine {
+    /// Returns the id under which this node votes, with which a test can forge its messages.
+    pub fn get_voter_id(&self) -> Option<huddle_types::VoterId> {
+        self.ledger.roster().find_voter_by_key(&self.key).map(|voter| voter.id)
+    }
+
     /// Installs `hook` until the engine stops, replacing any earlier one.
     #[cfg(feature = "hook")]
     #[inline(never)] // `.ci/hook` looks for its symbol.
