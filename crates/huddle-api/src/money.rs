@@ -23,7 +23,7 @@ pub struct NewTicket {
 pub struct StallPayment {
     /// The client's idempotency key.
     pub id: SubmissionId,
-    /// The stall's code, `huddle-invite:...`.
+    /// The stall's code or price code.
     pub code: String,
     /// In minor units.
     pub amount: u64,
@@ -44,6 +44,10 @@ pub struct StallPayment {
     /// with `ambiguous_group` while another stall of the vendor is `unsynced`.
     #[serde(default)]
     pub is_new_id: bool,
+    /// Whether this is a further order, and no second attempt. It then neither replaces nor awaits the device's pending
+    /// purchases at a stall that it has not joined.
+    #[serde(default)]
+    pub is_further_order: bool,
 }
 
 /// The issuer's order to refuse a ticket.
@@ -60,7 +64,7 @@ pub struct TicketEvidence {
     /// The group's id.
     #[schema(value_type = String)]
     pub group_id: GroupId,
-    /// The statement to save for `huddle settle`.
+    /// The statement or receipt to save for `huddle settle`.
     pub file: String,
 }
 
@@ -145,6 +149,16 @@ impl Client {
         fetch_json(self.build_request(Method::POST, "/v1/stall-payments").json(payment)).await
     }
 
+    /// Reads a page of the purchases at visited stalls, newest first.
+    pub async fn list_purchases(&self, query: crate::PurchaseQuery) -> Result<huddle_engine::PurchasePage> {
+        fetch_json(self.build_request(Method::GET, "/v1/purchases").query(&query)).await
+    }
+
+    /// Returns the value on the device's tickets, and what its user should do next.
+    pub async fn get_customer_summary(&self) -> Result<huddle_engine::CustomerSummary> {
+        fetch_json(self.build_request(Method::GET, "/v1/customer")).await
+    }
+
     /// Submits a top-up to the group that it names.
     pub async fn redeem_top_up(&self, redemption: &TopUpRedemption) -> Result<GroupSubmission> {
         fetch_json(self.build_request(Method::POST, "/v1/top-ups").json(redemption)).await
@@ -171,7 +185,12 @@ impl GroupClient {
 
     /// Returns a reusable code with which ticket holders join.
     pub async fn create_stall_code(&self) -> Result<InviteView> {
-        fetch_json(self.build_request(Method::POST, "/stall-code")).await
+        self.create_stall_code_of_kind(Default::default()).await
+    }
+
+    /// Like [`Self::create_stall_code`], with a choice of whether its holders join the group.
+    pub async fn create_stall_code_of_kind(&self, query: crate::StallCodeQuery) -> Result<InviteView> {
+        fetch_json(self.build_request(Method::POST, "/stall-code").query(&query)).await
     }
 
     /// Asks the group to refuse the ticket of `proof`. Repeat the call until the ticket is blocked.

@@ -22,6 +22,33 @@ pub struct NewStall {
 pub struct NewPrice {
     /// In minor units.
     pub amount: u64,
+    /// As in [`StallCodeQuery`].
+    #[serde(default)]
+    pub with_ledger: Option<bool>,
+}
+
+/// Selects the kind of a stall's code.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StallCodeQuery {
+    /// Whether the payers join the group and hold its ledger. That costs about ten times the airtime, and lets them read
+    /// every sale. They always do in a group that is no stall, or whose ticket holders vote.
+    pub with_ledger: Option<bool>,
+}
+
+/// Selects a page of this device's purchases.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PurchaseQuery {
+    /// Only this stall's. Defaults to all visited stalls.
+    #[param(value_type = Option<String>)]
+    pub group_id: Option<huddle_types::GroupId>,
+    /// The `next_cursor` of the previous page. Defaults to the newest purchase.
+    pub cursor: Option<u64>,
+    /// Largest number of purchases to return, from 1 to 1000. Defaults to 100.
+    pub limit: Option<usize>,
 }
 
 /// A code to describe.

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, watch};
 use crate::timeout::wait_with_timeout;
 use crate::{Result, convert_error};
 
-/// One group that the device is, or was, a member of. Amounts are in minor units.
+/// One group that the device is, or was, a member of, or a stall that it has visited. Amounts are in minor units.
 ///
 /// A wait with `timeout_ms` fails after that long with the retryable code `timeout`, and can be repeated.
 #[derive(uniffi::Object)]
@@ -33,12 +33,12 @@ impl HuddleGroup {
 
     /// Returns this account's final and spendable balance.
     pub fn get_balance(&self) -> Result<Balance> {
-        self.read_engine(|engine| Ok(engine.get_balance()))
+        self.0.get_balance().map_err(convert_error)
     }
 
     /// Lists the accounts that are not archived.
     pub fn list_members(&self) -> Result<Vec<MemberView>> {
-        self.read_engine(|engine| Ok(engine.list_members()))
+        self.0.list_members().map_err(convert_error)
     }
 
     /// Lists the accounts including the archived ones, and starts to fetch those that the node lacks.
@@ -56,14 +56,17 @@ impl HuddleGroup {
         Ok(self.0.create_invite().map_err(convert_error)?.to_string())
     }
 
-    /// Returns a reusable code with which ticket holders join, as a host.
-    pub fn create_stall_code(&self) -> Result<String> {
-        Ok(self.0.create_stall_code().map_err(convert_error)?.to_string())
+    /// Returns a reusable code with which ticket holders pay, as a host. With `is_with_ledger` they join the stall and hold
+    /// its ledger, which costs about ten times the airtime.
+    #[uniffi::method(default(is_with_ledger = true))]
+    pub fn create_stall_code(&self, is_with_ledger: bool) -> Result<String> {
+        Ok(self.0.create_payment_code(is_with_ledger).map_err(convert_error)?.to_string())
     }
 
     /// Returns the stall's code with the price of one order, and the reference of its sale, as a host.
-    pub fn create_price_code(&self, amount: u64) -> Result<PriceCodeView> {
-        self.0.create_price_code(amount).map_err(convert_error)
+    #[uniffi::method(default(is_with_ledger = true))]
+    pub fn create_price_code(&self, amount: u64, is_with_ledger: bool) -> Result<PriceCodeView> {
+        self.0.create_order_code(amount, is_with_ledger).map_err(convert_error)
     }
 
     /// Stores `request` durably and queues it for ordering. Repeating a call with the same `id` never pays twice.
@@ -85,22 +88,22 @@ impl HuddleGroup {
 
     /// Returns the present state of the submission `id`.
     pub fn get_submission(&self, id: SubmissionId) -> Result<SubmissionView> {
-        self.read_engine(|engine| engine.get_submission(&id))
+        self.0.get_submission(&id).map_err(convert_error)
     }
 
     /// Lists the pending submissions that are not withdrawn, oldest first.
     pub fn list_pending_submissions(&self) -> Result<Vec<SubmissionView>> {
-        self.read_engine(|engine| Ok(engine.list_pending_submissions()))
+        self.0.list_pending_submissions().map_err(convert_error)
     }
 
     /// Lists the submissions that this device will not execute and that have no result yet, oldest first.
     pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
-        self.read_engine(Engine::list_withdrawn_submissions)
+        self.0.list_withdrawn_submissions().map_err(convert_error)
     }
 
     /// Lists the latest submissions that ended without a position in the log.
     pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
-        self.read_engine(Engine::list_failed_submissions)
+        self.0.list_failed_submissions().map_err(convert_error)
     }
 
     /// Waits until the submission `id` has a result or is withdrawn, which takes indefinitely long without a quorum.
@@ -135,7 +138,7 @@ impl HuddleGroup {
     /// Reads up to `limit` (at most 1,000) final entries that involve this account: those at or above the position
     /// `cursor` or, if `is_descending`, those below it.
     pub fn read_history(&self, cursor: u64, limit: u16, is_descending: bool) -> Result<EntryPage> {
-        self.read_engine(|engine| engine.read_history(PageQuery { cursor, limit: limit.into(), is_descending }))
+        self.0.read_history(PageQuery { cursor, limit: limit.into(), is_descending }).map_err(convert_error)
     }
 
     /// Like `readHistory`, for every entry of the group.
@@ -199,9 +202,9 @@ impl HuddleGroup {
         self.read_engine(Engine::export_conflict_proof)
     }
 
-    /// Returns the proof file of the final entry at `position`. It includes the balances of the active accounts.
+    /// Returns the proof file of the final entry at `position`. A member's includes the balances of the active accounts.
     pub fn export_receipt(&self, position: u64) -> Result<String> {
-        self.0.update_with_barrier(|engine, now| engine.export_receipt(now, position)).map_err(convert_error)
+        self.0.export_receipt(position).map_err(convert_error)
     }
 
     /// Returns the statement of every final entry. It needs no quorum.
@@ -211,17 +214,17 @@ impl HuddleGroup {
 
     /// Gives notice of sleep to this group only, for example on walking away from a stall.
     pub fn start_sleep(&self) -> Result<()> {
-        self.update_engine(Engine::sleep)
+        self.0.sleep().map_err(convert_error)
     }
 
-    /// Wakes this group only.
+    /// Wakes this group only. At a visited stall, it asks for refunds and missing results.
     pub fn end_sleep(&self) -> Result<()> {
-        self.update_engine(Engine::wake)
+        self.0.wake().map_err(convert_error)
     }
 
     /// Starts closing the account, after its pending submissions, or cancels a join that the group has not answered.
     pub fn leave_group(&self) -> Result<()> {
-        self.update_engine(Engine::leave)
+        self.0.leave().map_err(convert_error)
     }
 
     /// Returns the group's diagnostic counters and gauges.
@@ -256,7 +259,7 @@ impl EntrySubscription {
 
 /// Signals when to redraw. Create it before the first query, so that no change is missed.
 #[derive(uniffi::Object)]
-pub struct ChangeWatcher(Mutex<watch::Receiver<()>>);
+pub struct ChangeWatcher(pub(crate) Mutex<watch::Receiver<()>>);
 
 #[uniffi::export]
 impl ChangeWatcher {

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use huddle_engine::bindings::parse_argument;
-use huddle_engine::{CodePreview, GroupSettings, Metrics, Request, SubmissionId, TicketView, resolve_payment_code};
+use huddle_engine::{
+    CodePreview, CustomerSummary, GroupSettings, Metrics, PurchasePage, Request, ScannedCode, SubmissionId, TicketView,
+};
 use huddle_ledger::Proof;
 use huddle_node::{Node, NodeConfig, PurchaseOptions, Transport, TransportConfig};
 use huddle_types::{GroupId, PublicKey, TopUp};
 
-use crate::group::HuddleGroup;
-use crate::offline::parse_invite;
+use crate::group::{ChangeWatcher, HuddleGroup};
 use crate::transport::HostTransport;
 use crate::{Result, convert_error};
 
@@ -59,7 +60,7 @@ impl HuddleNode {
 
     /// Starts joining the group of `invite` under the display name `name`, and returns without waiting for the group.
     pub fn join_group(&self, invite: &str, name: &str) -> Result<HuddleGroup> {
-        self.0.join_group(&parse_invite(invite)?, name).map(HuddleGroup).map_err(convert_error)
+        self.0.join_code(&ScannedCode::parse(invite)?, name).map(HuddleGroup).map_err(convert_error)
     }
 
     /// Opens a stall under the operator-signed identity `vendor`, `huddle-vendor:...`, with this device as its till. If
@@ -129,9 +130,9 @@ impl HuddleNode {
         self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)
     }
 
-    /// Lists every stored group, including those that the device has left.
+    /// Lists every stored group, including those that the device has left, and then the stalls that it has visited.
     pub fn list_groups(&self) -> Vec<Arc<HuddleGroup>> {
-        self.0.list_groups().into_iter().map(HuddleGroup).map(Arc::new).collect()
+        self.0.list_groups().into_iter().chain(self.0.list_visited_stalls()).map(HuddleGroup).map(Arc::new).collect()
     }
 
     /// Stores the prepaid `ticket`, `huddle-ticket:...` or `huddle-replacement:...`. Adding it again changes nothing.
@@ -154,14 +155,14 @@ impl HuddleNode {
         self.0.list_ticket_evidence().map(HashMap::from_iter).map_err(convert_error)
     }
 
-    /// Joins or wakes the group of the stall's `code` and pays its founder from a ticket. Returns the group in which to
+    /// Pays the stall of `code` from a ticket. Returns the group in which to
     /// wait for the submission `id`. Repeating a call with the same `id` never pays twice. With a price code,
     /// `amount` must be its price and `reference` must be empty.
     ///
     /// `ticket` is the key of the only ticket to draw on. The purchase lapses after `timeout_s`: 5 to 600, or 60.
     /// Unless `is_new_id` says that the app has just generated `id`, the call fails with `ambiguous_group` while another
-    /// stall of the vendor is unsynced.
-    #[uniffi::method(default(ticket = None, timeout_s = None, is_new_id = false))]
+    /// stall of the vendor is unsynced. Unless `is_further_order`, it counts as a second attempt of a pending purchase there.
+    #[uniffi::method(default(ticket = None, timeout_s = None, is_new_id = false, is_further_order = false))]
     #[allow(clippy::too_many_arguments, reason = "Kotlin and Swift name their optional arguments")]
     pub fn pay_stall(
         &self,
@@ -173,11 +174,29 @@ impl HuddleNode {
         ticket: Option<PublicKey>,
         timeout_s: Option<u32>,
         is_new_id: bool,
+        is_further_order: bool,
     ) -> Result<HuddleGroup> {
-        let (code, reference) = resolve_payment_code(code, amount, reference)?;
-        let options = PurchaseOptions { ticket, timeout_s, is_new_id, ..Default::default() };
-        self.0.pay_stall_with_options(&code, name, id, amount, reference, options).map_err(convert_error)?;
-        self.get_group(code.genesis.compute_group_id())
+        let (code, options) =
+            (ScannedCode::parse(code)?, PurchaseOptions { ticket, timeout_s, is_new_id, is_further_order });
+        self.0.pay_code(&code, name, id, amount, reference, options).map_err(convert_error)?;
+        self.get_group(code.get_genesis().compute_group_id())
+    }
+
+    /// Returns the value on this device's tickets, and what its user should do next.
+    pub fn get_customer_summary(&self) -> Result<CustomerSummary> {
+        self.0.get_customer_summary().map_err(convert_error)
+    }
+
+    /// Reads up to `limit` (at most 1,000) purchases, newest first, at the visited stall `group_id` or else at all of them.
+    /// `cursor` is the `nextCursor` of the previous page.
+    #[uniffi::method(default(limit = 100, cursor = None, group_id = None))]
+    pub fn list_purchases(&self, limit: u16, cursor: Option<u64>, group_id: Option<GroupId>) -> Result<PurchasePage> {
+        self.0.list_purchases(group_id, cursor.unwrap_or(u64::MAX), limit.into()).map_err(convert_error)
+    }
+
+    /// Watches for changes of the purchases at visited stalls.
+    pub fn watch_purchases(&self) -> ChangeWatcher {
+        ChangeWatcher(self.0.watch_purchases().into())
     }
 
     /// Submits `top_up`, `huddle-topup:...`, under `id` to the group that it names, and returns that group.

@@ -1,9 +1,9 @@
 //! Functions that need no node.
 
 use huddle_engine::bindings::HuddleError;
-use huddle_engine::{Error, ErrorClass, GroupSettings};
+use huddle_engine::{Error, ErrorClass, GroupSettings, ScannedCode};
 use huddle_ledger::verify_proof_file;
-use huddle_types::{Currency, DirectVerifier, GroupId, Invite};
+use huddle_types::{Currency, DirectVerifier, GroupId};
 
 use crate::Result;
 
@@ -24,11 +24,11 @@ pub fn get_default_settings() -> GroupSettings {
     GroupSettings::default()
 }
 
-/// Decodes an invite or a stall's code, `huddle-invite:...`, without joining.
+/// Decodes an invite or a stall's code, without joining.
 #[uniffi::export]
 pub fn preview_invite(invite: &str) -> Result<InvitePreview> {
-    let Invite { genesis, secret, .. } = &parse_invite(invite)?;
-    let is_stall_code = secret.is_none();
+    let code = ScannedCode::parse(invite)?;
+    let (genesis, is_stall_code) = (code.get_genesis(), code.is_stall_code());
     Ok(InvitePreview { group_id: genesis.compute_group_id(), settings: genesis.into(), is_stall_code })
 }
 
@@ -60,10 +60,6 @@ pub fn verify_proof(file: &str, group_id: Option<GroupId>) -> Result<String> {
         Ok(proof) => Ok(proof.to_string()),
         Err(error) => Err(HuddleError::new("invalid_proof", ErrorClass::InvalidInput, error)),
     }
-}
-
-pub(crate) fn parse_invite(text: &str) -> Result<Invite> {
-    Ok(text.parse::<Invite>().map_err(|error| Error::InvalidInvite(error.to_string()))?)
 }
 
 fn create_currency(code: &str, decimal_places: Option<u8>) -> Result<Currency> {

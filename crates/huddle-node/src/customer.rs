@@ -215,7 +215,11 @@ impl Customer {
         self.update_stall(context, group_id, |state, now| {
             context.tickets.check_available()?;
             if VisitReader::check_repetition(context, group_id, id, &order.request)? {
-                if context.store.lock_tables().customer.open_stalls.contains(&group_id) {
+                let tables = context.store.lock_tables();
+                let is_open = tables.customer.open_stalls.contains(&group_id);
+                let is_listed = tables.is_visit_listed(group_id);
+                drop(tables);
+                if is_open || !is_listed {
                     record_code(state, context, group_id, code);
                     state.get_exchange(context, group_id, now)?.restart_retries(now);
                 }

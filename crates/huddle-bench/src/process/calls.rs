@@ -48,7 +48,17 @@ async fn send_customer_request(
     let id = match command.clone() {
         Command::Submit(id, Request::Purchase { amount, reference, ticket, timeout_s, .. }) => {
             let (code, is_new_id) = (code.to_string(), false);
-            let payment = StallPayment { id, code, amount, name, reference, ticket, timeout_s, is_new_id };
+            let payment = StallPayment {
+                id,
+                code,
+                amount,
+                name,
+                reference,
+                ticket,
+                timeout_s,
+                is_new_id,
+                is_further_order: true,
+            };
             client.get_node_client().pay_stall(&payment).await?;
             record_outcome(Outcome::Accepted(payment.id.clone()));
             payment.id

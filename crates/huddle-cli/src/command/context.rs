@@ -69,10 +69,18 @@ impl Context {
         let mut group = GroupContext::new(self, &client, select_group(&list, selector)?.clone())?;
         group.is_selection_implicit = !is_selected_by_id(group.status.group_id, selector);
         if group.is_selection_implicit {
-            let other_ids = list.groups.iter().map(|status| status.group_id).filter(|&id| id != group.status.group_id);
+            // Only a command that selects a visited stall now can have selected one earlier.
+            let is_comparable = |other: &Status| !other.is_visit || group.status.is_visit;
+            let other_ids = list
+                .groups
+                .iter()
+                .filter(|other| is_comparable(other))
+                .map(|status| status.group_id)
+                .filter(|&id| id != group.status.group_id);
             group.other_groups = other_ids.map(|id| (id, client.select_group(id))).collect();
-            let has_name =
-                |other: &Status| selector.is_none_or(|name| are_names_confusable(&other.settings.name, name));
+            let has_name = |other: &Status| {
+                is_comparable(other) && selector.is_none_or(|name| are_names_confusable(&other.settings.name, name))
+            };
             group.unsynced_group = find_unsynced_group(&list, group.status.group_id, has_name);
         }
         Ok(group)

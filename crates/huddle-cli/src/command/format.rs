@@ -11,7 +11,11 @@ pub fn format_account(name: &str, id: u32) -> String {
 }
 
 pub fn format_label(label: &AccountLabel) -> String {
-    format_account(&label.name, label.id)
+    match label.id {
+        AccountLabel::NO_ACCOUNT if label.name.is_empty() => "customer".to_owned(),
+        AccountLabel::NO_ACCOUNT => format!("customer {}", label.name),
+        id => format_account(&label.name, id),
+    }
 }
 
 pub fn format_money(currency: &Currency, minor_units: impl Into<i128>) -> String {
@@ -44,6 +48,9 @@ pub fn append_copy_notice(text: &str, status: &Status) -> String {
         "\nAnother member may lack entries that only this device holds. Run `huddle wake` in range of the members."
     } else if status.is_restoring_log {
         "\nThis device still lacks part of its copy of the log. Restore or replace no other device until it has that."
+    } else if status.holds_only_copy {
+        "\nOnly this device holds the stall's sales. If it is lost, you are paid only for saved statements and customers' receipts. \
+         Add a second device with `huddle invite`."
     } else {
         ""
     };
@@ -59,6 +66,9 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
         (Phase::Asleep, _) => "This node is asleep until `huddle wake`.".into(),
         (phase, needed_count) if status.is_offline && (phase != Phase::Voting || needed_count > 0) => {
             "This device has no network. Connect it to the same Wi-Fi or hotspot as the other members.".into()
+        }
+        (_, 1..) if status.is_visit => {
+            "The stall is not answering. Stay in its range, or return and run `huddle wake`.".into()
         }
         _ if status.store_notice.is_some() => status.store_notice.as_ref()?.message.clone(),
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),

@@ -40,13 +40,17 @@ fn is_till(status: &Status) -> bool {
 }
 
 /// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced. Another till's
-/// stall does not replace a running one that this device founded or took over, which may still take payments.
+/// stall does not replace a running one that this device founded or took over, which may still take payments. A
+/// visited stall is the default only on a device that takes part in no group.
 fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
+    let successors = Vec::from_iter(
+        groups.iter().filter(|other| other.stall.as_ref().is_some_and(|stall| stall.previous_group.is_some())),
+    );
     let is_replaced = |status: &Status| {
         let is_own_stall = is_till(status) || status.voters == [status.key];
         let can_replace =
             |other: &&Status| has_same_vendor(status, other) && (is_till(other) || !is_own_stall || has_ended(status));
-        let mut stalls = groups.iter().filter(can_replace).flat_map(|other| &other.stall);
+        let mut stalls = successors.iter().copied().filter(can_replace).flat_map(|other| &other.stall);
         stalls.any(|stall| stall.previous_group == Some(status.group_id))
     };
     let is_active = |status: &&Status| !has_ended(status) && !is_replaced(status);
@@ -74,6 +78,9 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
     };
     if candidates.iter().any(supersedes_archives) {
         candidates.retain(|status| status.phase != Phase::Archived || is_selected_by_id(status.group_id, selector));
+    }
+    if selector.is_none() && candidates.iter().any(|status| !status.is_visit && !has_ended(status)) {
+        candidates.retain(|status| !status.is_visit);
     }
     candidates
 }

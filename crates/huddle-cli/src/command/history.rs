@@ -43,6 +43,9 @@ impl HistoryCommand {
             let cursor = self.from.unwrap_or(group.status.log_head.length);
             return follow_entries(&group, StreamQuery { scope, cursor }).await;
         }
+        if group.status.is_visit {
+            super::purchases::fetch_refunds(&group).await?;
+        }
         let limit = usize::from(self.limit);
         let query = EntryQuery { scope, order: Order::Descending, cursor: self.before, limit: Some(limit) };
         let mut page = group.client.read_entries(query).await?;
@@ -84,7 +87,10 @@ async fn follow_entries(group: &GroupContext, query: StreamQuery) -> Result<()> 
 }
 
 fn format_entry(currency: &Currency, entry: &EntryView) -> [String; HEADER.len()] {
-    let reason = entry.reason.as_ref().map(|reason| format!(": {}", format_code(reason))).unwrap_or_default();
+    let mut reason = entry.reason.as_ref().map(|reason| format!(": {}", format_code(reason))).unwrap_or_default();
+    reason.extend(
+        entry.refunded_amount.filter(|&sum| sum > 0).map(|sum| format!(", {} refunded", format_money(currency, sum))),
+    );
     [
         entry.position.to_string(),
         format_code(&entry.kind),

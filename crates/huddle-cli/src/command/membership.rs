@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
-use huddle_api::{DeletionQuery, EntryQuery, JoinRequest, Order, Scope};
+use huddle_api::{DeletionQuery, EntryQuery, JoinRequest, Order, Scope, StallCodeQuery};
 use huddle_engine::{EntryKind, GroupSettings, Phase, Request, Status};
 use huddle_types::{Currency, PublicKey};
 use qrcode::render::unicode::Dense1x2;
@@ -82,15 +82,26 @@ pub struct InviteCommand {
     /// Also draw the invite as a QR code
     #[arg(long)]
     qr: bool,
-    /// Print a stall's reusable code instead, which admits anyone who holds a ticket from the group's issuer
+    /// Print a stall's reusable code instead, with which anyone pays who holds a ticket from the group's issuer
     #[arg(long)]
     stall: bool,
+    #[command(flatten)]
+    kind: CodeKindOption,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct CodeKindOption {
+    /// Make the code's payers join the stall and hold its ledger; that takes ten times the airtime, and shows them every sale
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOLEAN")]
+    pub with_ledger: Option<bool>,
 }
 
 impl InviteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.connect_group().await?.client;
-        let view = if self.stall { client.create_stall_code().await? } else { client.create_invite().await? };
+        let query = StallCodeQuery { with_ledger: self.kind.with_ledger };
+        let view =
+            if self.stall { client.create_stall_code_of_kind(query).await? } else { client.create_invite().await? };
         let image = if self.qr { render_qr_code(&view.invite)? } else { String::new() };
         context.output.print_value(&view, image + &view.invite)
     }
@@ -157,7 +168,10 @@ impl AppointHostCommand {
 
 pub async fn start_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
-    group.client.sleep().await?;
+    let status = group.client.sleep().await?;
+    if status.is_visit {
+        return group.output.print_value(&status, "A customer sends nothing unless a purchase is pending.");
+    }
     let is_asleep = |status: &Status| status.phase == Phase::Asleep;
     match wait.run_with_timeout(group.client.wait_for_status(is_asleep)).await? {
         Some(status) if status.voters.contains(&status.key) => {
@@ -184,6 +198,9 @@ fn describe_retention(status: &Status) -> String {
 
 pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
+    if group.status.is_visit {
+        return super::purchases::refresh_visit(&group, wait).await;
+    }
     group.client.wake().await?;
     let mut unconfirmed_status = None;
     let wait_until_awake = async {

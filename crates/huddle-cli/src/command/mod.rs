@@ -12,6 +12,7 @@ mod membership;
 mod migration;
 mod output;
 mod payment;
+mod purchases;
 mod query;
 mod service;
 mod settle;
@@ -70,6 +71,7 @@ enum Command {
     #[command(subcommand)]
     Stall(stall::StallCommand),
     Buy(ticket::BuyCommand),
+    Purchases(purchases::PurchasesCommand),
     #[command(subcommand)]
     Ticket(ticket::TicketCommand),
     TopUp(ticket::TopUpCommand),
@@ -115,7 +117,7 @@ enum Command {
     /// Stop voting until `huddle wake`; the account keeps its money
     #[command(after_help = "Example:\n  huddle sleep")]
     Sleep(submission::WaitOptions),
-    /// Catch up and return to the roster
+    /// Catch up and return to the roster, or ask a visited stall for refunds and missing results
     #[command(after_help = "Example:\n  huddle wake --timeout 60")]
     Wake(submission::WaitOptions),
     /// Close this node's account in the group, or cancel a join
@@ -200,6 +202,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Leave(wait) => membership::leave_group(context, wait).await,
         Command::Stall(command) => command.run(context).await,
         Command::Buy(command) => command.run(context).await,
+        Command::Purchases(command) => command.run(context).await,
         Command::Ticket(command) => command.run(context).await,
         Command::TopUp(command) => command.run(context).await,
         Command::Request(command) => command.run(context).await,

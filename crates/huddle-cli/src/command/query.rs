@@ -14,9 +14,9 @@ pub fn show_wallet_url(context: &Context) -> Result<()> {
     context.output.print_value(&json!({ "url": url }), &url)
 }
 
-/// Returns the balance. A member that has left first fetches the entries since, such as refunds.
+/// Returns the balance. A member that has left, or a stall's customer, first fetches the entries since, such as refunds.
 pub async fn fetch_balance(group: &GroupContext, timeout: TimeoutOption) -> Result<Balance> {
-    if group.status.phase == Phase::Left {
+    if group.status.phase == Phase::Left || group.status.is_visit {
         group.client.wake().await?;
     }
     timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await
@@ -25,18 +25,27 @@ pub async fn fetch_balance(group: &GroupContext, timeout: TimeoutOption) -> Resu
 pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<()> {
     let group = context.connect_group().await?;
     let balance = fetch_balance(&group, timeout).await?;
-    let rows = [
+    let mut rows = vec![
         ["Final".into(), format_money(&group.currency, balance.final_balance)],
         ["Pending outgoing".into(), format_money(&group.currency, balance.pending_outgoing)],
         ["Spendable".into(), format_money(&group.currency, balance.spendable)],
     ];
+    if group.status.is_visit {
+        let mut tickets = context.connect_node()?.list_tickets().await?;
+        tickets
+            .retain(|each| Some(each.issuer) == group.status.settings.issuer && each.currency == group.currency.code());
+        let remaining: u64 = tickets.iter().filter(|each| !each.is_unconfirmed).map(|each| each.remaining).sum();
+        rows.push(["On tickets".into(), format_money(&group.currency, remaining)]);
+    }
     let note = if balance.is_current { "" } else { "\nThis node is not current, so later final entries may exist." };
     context.output.print_value(&balance, format_table(&[], rows) + note)
 }
 
 pub async fn show_status(context: &Context) -> Result<()> {
     let group = context.connect_group().await?;
-    group.warn_if_not_current().await?;
+    if !group.status.is_visit {
+        group.warn_if_not_current().await?;
+    }
     let status = group.status;
     let roster = format!(
         "{} in epoch {}; the quorum is {}, and {} may be dishonest",
@@ -52,6 +61,7 @@ pub async fn show_status(context: &Context) -> Result<()> {
         ("Log root", status.log_head.root.to_string()),
         ("Pending", status.pending_count.to_string()),
     ];
+    let rows = rows.into_iter().filter(|(label, _)| !status.is_visit || !["Final entries", "Log root"].contains(label));
     let mut lines = vec![format_table(&[], rows.map(|(label, value)| [label.to_owned(), value]))];
     lines.extend(describe_wait_reason(&status));
     lines.extend(status.withdrawn_request.as_ref().map(format_code).map(|command| {
@@ -74,8 +84,11 @@ pub async fn list_members(context: &Context) -> Result<()> {
 
 pub async fn list_groups(context: &Context) -> Result<()> {
     let list = context.connect_node()?.list_groups().await?;
-    let running =
-        list.groups.iter().map(|status| (status.group_id, status.settings.name.as_str(), format_code(&status.phase)));
+    let running = list.groups.iter().map(|status| {
+        let phase =
+            if status.is_visit && status.is_participating() { "visited".into() } else { format_code(&status.phase) };
+        (status.group_id, status.settings.name.as_str(), phase)
+    });
     let unavailable = list.unavailable.iter().map(|group| (group.group_id, "", group.message.clone()));
     let rows = running.chain(unavailable).map(|(id, name, phase)| [format!("{id:.8}"), name.to_owned(), phase]);
     context.output.print_value(&list, format_table(&["ID", "NAME", "PHASE"], rows))

@@ -6,9 +6,9 @@ use huddle_engine::{EntryPage, EntryResult, EntryView, LateSaleView, PageQuery, 
 
 use super::context::Context;
 use super::files::read_secret_argument;
-use super::format::{format_label, format_table};
+use super::format::{append_copy_notice, format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
-use super::membership::render_qr_code;
+use super::membership::{CodeKindOption, render_qr_code};
 use crate::spreadsheet::format_time;
 
 /// Run a stall under a vendor identity from the operator
@@ -32,6 +32,8 @@ pub enum StallCommand {
         /// Also draw the code as a QR code
         #[arg(long)]
         qr: bool,
+        #[command(flatten)]
+        kind: CodeKindOption,
     },
     /// List the stall's sales and refunds, newest first
     #[command(after_help = "Example:\n  huddle stall sales --before 500 --limit 100")]
@@ -63,9 +65,12 @@ impl StallCommand {
                 report_opening(context, &context.connect_node()?.open_stall(&stall).await?)
             }
             Self::Reopen => report_opening(context, &context.connect_group().await?.client.reopen_stall().await?),
-            Self::Price { amount, qr } => {
+            Self::Price { amount, qr, kind: CodeKindOption { with_ledger } } => {
                 let group = context.connect_group().await?;
-                let view = group.client.create_price_code(NewPrice { amount: group.parse_amount(&amount)? }).await?;
+                let view = group
+                    .client
+                    .create_price_code(NewPrice { amount: group.parse_amount(&amount)?, with_ledger })
+                    .await?;
                 let image = if qr { render_qr_code(&view.code)? } else { String::new() };
                 context.output.print_value(&view, image + &view.code)
             }
@@ -83,7 +88,7 @@ impl StallCommand {
 fn report_opening(context: &Context, status: &Status) -> Result<()> {
     let (name, id) = (&status.settings.name, status.group_id);
     let text = format!("\"{name}\" is open with id {id}. Show its code with `huddle invite --stall --qr`.");
-    context.output.print_value(status, text)
+    context.output.print_value(status, append_copy_notice(&text, status))
 }
 
 fn is_unaccepted_late_sale(entry: &EntryView) -> bool {

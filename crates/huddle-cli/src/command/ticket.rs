@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result};
 use huddle_api::{Client, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PaymentCode, PublicKey};
+use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PublicKey};
 
 use super::context::{Context, GroupContext};
 use super::files::{build_hashed_file_name, create_directory, read_file, read_secret_argument, write_file};
@@ -33,7 +33,7 @@ pub enum TicketCommand {
         #[arg(long = "output", value_name = "DIRECTORY")]
         output_directory: Option<PathBuf>,
     },
-    /// Save the statements which prove that stalls gave value back to this device's tickets, for `huddle settle`
+    /// Save the statements and receipts which prove that stalls gave value back to this device's tickets, for `huddle settle`
     #[command(after_help = "Example:\n  huddle ticket evidence --output ./statements\n\n\
                             On a staff device it also saves the statement of each deleted stall that had no sale.")]
     Evidence {
@@ -148,21 +148,21 @@ async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) ->
     context.output.print_value(&block, format!("The group refuses ticket {}.", proof.ticket.key))
 }
 
-/// Join a stall with its code and pay it from a ticket
+/// Pay a stall from a ticket
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  huddle ticket add huddle-ticket:...\n  huddle buy huddle-invite:... 4.50 --memo Tacos"
+    after_help = "Example:\n  huddle ticket add huddle-ticket:...\n  huddle buy huddle-stall:... 4.50 --memo Tacos"
 )]
 pub struct BuyCommand {
     /// The code from `huddle invite --stall` or `huddle stall price`
-    code: PaymentCode,
+    code: String,
     /// The amount in major units, which must equal the price of a price code
     #[arg(allow_negative_numbers = true)]
     amount: String,
-    /// A short text that every member can read
+    /// A short text that the stall's staff can read
     #[arg(long, default_value = "", hide_default_value = true)]
     memo: String,
-    /// Your display name in the stall's group
+    /// The name under which the stall lists the sale
     #[arg(long, default_value = "", hide_default_value = true)]
     name: String,
     /// Draw only on the ticket with this key, from `huddle ticket list` [default: up to 4 tickets, oldest first]
@@ -171,26 +171,32 @@ pub struct BuyCommand {
     /// The purchase lapses unless it reaches the stall within this time, from 5 to 600 [default: 60]
     #[arg(long = "lapse-after", value_name = "SECONDS")]
     lapse_after_s: Option<u32>,
+    /// Pay this even if another purchase at the stall is pending; by default it counts as a second attempt of that
+    #[arg(long)]
+    further_order: bool,
     #[command(flatten)]
     submit: SubmitOptions,
 }
 
 impl BuyCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let (client, genesis) = (context.connect_node()?, &self.code.invite.genesis);
+        let code =
+            huddle_engine::ScannedCode::parse(&self.code).map_err(|error| build_error(error.get_code(), error))?;
+        let (client, genesis) = (context.connect_node()?, code.get_genesis());
         let amount =
             genesis.currency.parse_amount(&self.amount).map_err(|error| build_error("invalid_amount", error))?;
         let build_payment = |id| StallPayment {
             id,
-            code: self.code.to_string(),
+            code: code.to_string(),
             amount,
             name: self.name,
             reference: self.memo,
             ticket: self.ticket,
             timeout_s: self.lapse_after_s,
             is_new_id: self.submit.id.is_none(),
+            is_further_order: self.further_order,
         };
-        let preview = client.preview_code(&ScannedCode { code: self.code.to_string() }).await?;
+        let preview = client.preview_code(&ScannedCode { code: code.to_string() }).await?;
         let accepted = self.submit.send_with_id(None, async |id| client.pay_stall(&build_payment(id)).await).await?;
         let kind = if preview.is_verified { "verified" } else { "unverified" };
         let description = format!("{} to the {kind} stall \"{}\"", genesis.currency.format_money(amount), genesis.name);

@@ -2,9 +2,8 @@
 
 use axum::extract::State;
 use huddle_api::{ClockOffset, GroupList, JoinRequest, NodeInfo, UnavailableGroup};
-use huddle_engine::{GroupSettings, Status};
+use huddle_engine::{GroupSettings, ScannedCode, Status};
 use huddle_node::Node;
-use huddle_types::Invite;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -36,11 +35,11 @@ async fn set_clock_offset(State(node): State<Node>, Json(offset): Json<ClockOffs
     Json(offset)
 }
 
-/// List the node's groups
+/// List the node's groups and the stalls that it has visited
 #[utoipa::path(get, path = "/v1/groups", tag = "node", responses((status = OK, body = GroupList)))]
 async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
     let mut list = GroupList { unsynced: node.list_unsynced_groups(), ..GroupList::default() };
-    for group in node.list_groups() {
+    for group in node.list_groups().into_iter().chain(node.list_visited_stalls()) {
         match group.get_status() {
             Ok(status) => list.groups.push(status),
             Err(error) => {
@@ -85,10 +84,6 @@ async fn create_group(State(node): State<Node>, Json(settings): Json<GroupSettin
 #[utoipa::path(post, path = "/v1/join", tag = "node", request_body = JoinRequest,
     responses((status = OK, body = Status)))]
 async fn join_group(State(node): State<Node>, Json(request): Json<JoinRequest>) -> ApiResult<Json<Status>> {
-    Ok(Json(node.join_group(&parse_invite(&request.invite)?, &request.name)?.get_status()?))
-}
-
-pub fn parse_invite(text: &str) -> huddle_node::Result<Invite> {
-    let invite = text.parse::<huddle_types::PaymentCode>().map(|code| code.invite);
-    invite.map_err(|error| huddle_engine::Error::InvalidInvite(error.to_string()).into())
+    let code = ScannedCode::parse(&request.invite).map_err(huddle_node::Error::from)?;
+    Ok(Json(node.join_code(&code, &request.name)?.get_status()?))
 }

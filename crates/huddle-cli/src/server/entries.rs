@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::error::{ApiError, ApiResult};
 use super::extract::{GroupPath, Json, Path, Query, SelectedGroup};
 
-const DEFAULT_PAGE_LIMIT: usize = 100;
+pub const DEFAULT_PAGE_LIMIT: usize = 100;
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
@@ -38,11 +38,14 @@ async fn read_entries(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<EntryQuery>,
 ) -> ApiResult<Json<EntryPage>> {
-    let page_query = build_page_query(query.order, query.cursor, query.limit);
-    Ok(Json(group.read(|engine, _| match query.scope {
-        Scope::Own => engine.read_history(page_query),
-        Scope::All => engine.read_log(page_query),
-    })?))
+    Ok(Json(read_scope(&group, query.scope, build_page_query(query.order, query.cursor, query.limit))?))
+}
+
+pub fn read_scope(group: &Group, scope: Scope, query: PageQuery) -> huddle_node::Result<EntryPage> {
+    match scope {
+        Scope::Own => group.read_history(query),
+        Scope::All => group.read(|engine, _| engine.read_log(query)),
+    }
 }
 
 /// Read a page of the final entries that this account submitted

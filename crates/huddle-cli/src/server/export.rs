@@ -11,6 +11,7 @@ use huddle_types::{Currency, PublicKey};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::entries::read_scope;
 use super::error::{ApiError, ApiResult};
 use super::extract::{GroupPath, Query, SelectedGroup};
 use crate::spreadsheet::{BYTE_ORDER_MARK, encode_rows, escape_text, format_time};
@@ -59,18 +60,20 @@ struct Export {
 
 impl Export {
     fn new(group: Group, query: ExportQuery) -> ApiResult<Self> {
-        let (status, is_current) = group.read(|engine, now| {
-            let status = engine.get_status(now);
-            let position = match query.scope {
-                Scope::Own => engine.find_history_gap(),
-                Scope::All => engine.find_log_gap(),
-            };
-            match position {
-                Some(position) => Err(engine.create_gap_error(position)),
-                None if status.log_head.length == 0 && !status.is_current => Err(EngineError::NotCaughtUp),
-                None => Ok((status, engine.get_balance().is_current)),
-            }
-        })?;
+        let (status, is_current) = (group.get_status()?, group.get_balance()?.is_current);
+        if !group.is_visit() || query.scope == Scope::All {
+            group.read(|engine, _| {
+                let position = match query.scope {
+                    Scope::Own => engine.find_history_gap(),
+                    Scope::All => engine.find_log_gap(),
+                };
+                match position {
+                    Some(position) => Err(engine.create_gap_error(position)),
+                    None if status.log_head.length == 0 && !status.is_current => Err(EngineError::NotCaughtUp),
+                    None => Ok(()),
+                }
+            })?;
+        }
         let currency = status.settings.get_currency().map_err(ApiError::from_invalid_argument)?;
         Ok(Self { group, query, currency, own_key: status.key, is_current, positions: 0..status.log_head.length })
     }
@@ -80,10 +83,7 @@ impl Export {
             return Ok(None);
         }
         let query = PageQuery { cursor: self.positions.start, limit: PageQuery::MAX_LIMIT, is_descending: false };
-        let mut page = self.group.read(|engine, _| match self.query.scope {
-            Scope::Own => engine.read_history(query),
-            Scope::All => engine.read_log(query),
-        })?;
+        let mut page = read_scope(&self.group, self.query.scope, query)?;
         page.entries.retain(|entry| self.positions.contains(&entry.position));
         let is_first_page = std::mem::replace(&mut self.positions.start, page.next_cursor) == 0;
         Ok((!page.entries.is_empty()).then(|| match self.query.format {
@@ -124,6 +124,10 @@ impl Export {
             entry.amount.filter(|_| is_own).map_or(0, i128::from)
         };
         match (entry.kind, entry.result) {
+            // A visited stall has no entries for refunds.
+            (EntryKind::Transfer, EntryResult::Applied) if self.group.is_visit() => {
+                i128::from(entry.refunded_amount.unwrap_or(0)) - get_own_amount(&entry.account)
+            }
             (EntryKind::Funded, _) => get_own_amount(&entry.account),
             (EntryKind::Returned, _) => -get_own_amount(&entry.account),
             (EntryKind::Transfer | EntryKind::RefundFunded, EntryResult::Applied) => {

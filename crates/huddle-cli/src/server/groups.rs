@@ -53,10 +53,25 @@ async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Statu
     Ok(Json(group.get_status()?))
 }
 
+/// Waits until the visited stall `group` has told its refunds. Fails with `not_caught_up` after 3 s.
+async fn refresh_visit(group: &Group) -> ApiResult<()> {
+    group.wake()?;
+    loop {
+        match group.get_balance()? {
+            balance if balance.is_refreshing => tokio::time::sleep(BARRIER_POLL_INTERVAL).await,
+            balance if balance.is_current => return Ok(()),
+            _ => return Err(huddle_node::Error::from(huddle_engine::Error::NotCaughtUp).into()),
+        }
+    }
+}
+
 async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiResult<()> {
     let timeout = parse_timeout(WaitQuery { wait_ms: query.wait_ms.unwrap_or(0) })?;
     if !query.barrier {
         return Ok(());
+    }
+    if group.is_visit() {
+        return refresh_visit(group).await;
     }
     if timeout.is_zero() {
         return Ok(group.wait_for_barrier().await?);
@@ -81,14 +96,14 @@ async fn get_balance(
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<Balance>> {
     wait_for_requested_barrier(&group, query).await?;
-    Ok(Json(group.read(|engine, _| Ok(engine.get_balance()))?))
+    Ok(Json(group.get_balance()?))
 }
 
 /// List the accounts that are not archived
 #[utoipa::path(get, path = "/v1/groups/{group_id}/members", tag = "group", params(GroupPath),
     responses((status = OK, body = Vec<MemberView>)))]
 async fn list_members(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<MemberView>>> {
-    Ok(Json(group.read(|engine, _| Ok(engine.list_members()))?))
+    Ok(Json(group.list_members()?))
 }
 
 /// List all accounts, including the archived ones
@@ -101,6 +116,9 @@ async fn list_accounts(
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<AccountList>> {
     wait_for_requested_barrier(&group, query).await?;
+    if group.is_visit() {
+        return Ok(Json(AccountList { accounts: group.list_members()?, missing_ids: Vec::new() }));
+    }
     Ok(Json(group.update(Engine::list_accounts)?))
 }
 
@@ -108,7 +126,7 @@ async fn list_accounts(
 #[utoipa::path(get, path = "/v1/groups/{group_id}/fork-proofs", tag = "group", params(GroupPath),
     responses((status = OK, body = Vec<ForkProofView>)))]
 async fn list_fork_proofs(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<ForkProofView>>> {
-    Ok(Json(group.read(|engine, _| Ok(engine.list_fork_proofs()))?))
+    Ok(Json(if group.is_visit() { Vec::new() } else { group.read(|engine, _| Ok(engine.list_fork_proofs()))? }))
 }
 
 /// Get a fork proof as a file for `huddle verify`
@@ -148,15 +166,15 @@ async fn create_invite(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<In
 #[utoipa::path(post, path = "/v1/groups/{group_id}/sleep", tag = "group", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn start_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
-    group.0.update(Engine::sleep)?;
+    group.0.sleep()?;
     get_status(group).await
 }
 
-/// End a sleep
+/// End a sleep, or ask a visited stall for refunds and missing results
 #[utoipa::path(post, path = "/v1/groups/{group_id}/wake", tag = "group", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn end_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
-    group.0.update(Engine::wake)?;
+    group.0.wake()?;
     get_status(group).await
 }
 
@@ -167,7 +185,7 @@ async fn end_sleep(group: SelectedGroup) -> ApiResult<Json<Status>> {
 #[utoipa::path(post, path = "/v1/groups/{group_id}/leave", tag = "group", params(GroupPath),
     responses((status = OK, body = Status)))]
 async fn leave_group(group: SelectedGroup) -> ApiResult<Json<Status>> {
-    group.0.update(Engine::leave)?;
+    group.0.leave()?;
     get_status(group).await
 }
 

@@ -11,6 +11,7 @@ mod extract;
 mod groups;
 mod loopback;
 mod metrics;
+mod purchases;
 mod stalls;
 mod statements;
 mod submissions;
@@ -47,6 +48,7 @@ fn build_routes() -> OpenApiRouter<Node> {
         .merge(statements::build_routes())
         .merge(stalls::build_routes())
         .merge(tickets::build_routes())
+        .merge(purchases::build_routes())
         .merge(metrics::build_routes())
         .merge(wallet::build_routes())
 }

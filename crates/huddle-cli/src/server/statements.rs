@@ -23,7 +23,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
 #[utoipa::path(get, path = "/v1/groups/{group_id}/requests", tag = "group", params(GroupPath),
     responses((status = OK, body = Vec<PaymentRequestView>)))]
 async fn list_payment_requests(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<PaymentRequestView>>> {
-    Ok(Json(group.read(|engine, _| engine.list_payment_requests())?))
+    Ok(Json(if group.is_visit() { Vec::new() } else { group.read(|engine, _| engine.list_payment_requests())? }))
 }
 
 /// Get the final balances, who pays whom, and the file that proves them
@@ -37,17 +37,14 @@ async fn export_statement(SelectedGroup(group): SelectedGroup) -> ApiResult<Json
 
 /// Get the receipt of a final entry as a file for `huddle verify` and `huddle settle`
 ///
-/// The file includes the balances of the group's active accounts.
+/// The file includes the balances of the group's active accounts, unless the node is a customer without a ledger.
 #[utoipa::path(get, path = "/v1/groups/{group_id}/receipts/{position}", tag = "log", params(GroupPath, PositionPath),
     responses((status = OK, body = Object)))]
 async fn export_receipt(
     SelectedGroup(group): SelectedGroup,
     Path(path): Path<PositionPath>,
 ) -> ApiResult<impl IntoResponse> {
-    Ok((
-        [(header::CONTENT_TYPE, "application/json")],
-        group.update_with_barrier_async(|engine, now| engine.export_receipt(now, path.position)).await?,
-    ))
+    Ok(([(header::CONTENT_TYPE, "application/json")], group.export_receipt_async(path.position).await?))
 }
 
 /// Get a payment request or split expense with the state of each share, also once it is closed

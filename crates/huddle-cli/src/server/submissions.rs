@@ -97,7 +97,7 @@ async fn get_submission(
     Path(path): Path<SubmissionPath>,
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<Json<SubmissionView>> {
-    wait_for_outcome(&group, group.read(|engine, _| engine.get_submission(&path.id))?, parse_timeout(wait)?).await
+    wait_for_outcome(&group, group.get_submission(&path.id)?, parse_timeout(wait)?).await
 }
 
 /// Check whether a request was submitted, without submitting it
@@ -111,7 +111,7 @@ async fn look_up_submission(
     Path(path): Path<SubmissionPath>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<bool>> {
-    Ok(Json(group.read(|engine, _| engine.has_submission(path.id, request))?))
+    Ok(Json(group.has_submission(path.id, request)?))
 }
 
 /// Find another group in which this node submitted an id, even if its store is deleted or lost
@@ -136,11 +136,11 @@ async fn list_submissions(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<ListQuery>,
 ) -> ApiResult<Json<Vec<SubmissionView>>> {
-    Ok(Json(group.read(|engine, _| match query.state {
-        ListedState::Pending => Ok(engine.list_pending_submissions()),
-        ListedState::Withdrawn => engine.list_withdrawn_submissions(),
-        ListedState::Failed => engine.list_failed_submissions(),
-    })?))
+    Ok(Json(match query.state {
+        ListedState::Pending => group.list_pending_submissions(),
+        ListedState::Withdrawn => group.list_withdrawn_submissions(),
+        ListedState::Failed => group.list_failed_submissions(),
+    }?))
 }
 
 pub(super) fn parse_timeout(WaitQuery { wait_ms }: WaitQuery) -> ApiResult<Duration> {

@@ -2,11 +2,11 @@
 
 use axum::extract::State;
 use huddle_api::{
-    EvidenceQuery, GroupSubmission, InviteView, NewTicket, StallPayment, TicketBlock, TicketBlockOrder, TicketEvidence,
-    TopUpRedemption,
+    EvidenceQuery, GroupSubmission, InviteView, NewTicket, StallCodeQuery, TicketBlock, TicketBlockOrder,
+    TicketEvidence, TopUpRedemption,
 };
-use huddle_engine::{Request, TicketView, resolve_payment_code};
-use huddle_node::{Node, PurchaseOptions};
+use huddle_engine::{Request, TicketView};
+use huddle_node::Node;
 use huddle_types::{DoubleDrawProof, TicketRevocation, TopUp};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -18,7 +18,6 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(list_tickets, add_ticket))
         .routes(routes!(create_stall_code))
-        .routes(routes!(pay_stall))
         .routes(routes!(redeem_top_up))
         .routes(routes!(list_double_draw_proofs))
         .routes(routes!(block_ticket))
@@ -42,31 +41,15 @@ async fn add_ticket(State(node): State<Node>, Json(request): Json<NewTicket>) ->
     Ok(Json(node.add_ticket_text(&request.ticket)?.into()))
 }
 
-/// Get a reusable code with which ticket holders join, as a host
-#[utoipa::path(post, path = "/v1/groups/{group_id}/stall-code", tag = "tickets", params(GroupPath),
+/// Get a reusable code with which ticket holders pay, as a host
+#[utoipa::path(post, path = "/v1/groups/{group_id}/stall-code", tag = "tickets", params(GroupPath, StallCodeQuery),
     responses((status = OK, body = InviteView)))]
-async fn create_stall_code(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
+async fn create_stall_code(
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<StallCodeQuery>,
+) -> ApiResult<Json<InviteView>> {
     super::groups::check_host_role(&group).await?;
-    Ok(Json(InviteView { invite: group.create_stall_code()?.to_string() }))
-}
-
-/// Join a stall and pay its founder
-///
-/// Returns once the payment is on disk. Follow it as a submission of the returned group. It lapses unless the stall
-/// orders it in time. Of the purchases that are pending together at one stall, at most one is applied.
-#[utoipa::path(post, path = "/v1/stall-payments", tag = "tickets", request_body = StallPayment,
-    responses((status = OK, body = GroupSubmission)))]
-async fn pay_stall(State(node): State<Node>, Json(payment): Json<StallPayment>) -> ApiResult<Json<GroupSubmission>> {
-    let (code, reference) =
-        resolve_payment_code(&payment.code, payment.amount, payment.reference).map_err(huddle_node::Error::from)?;
-    let options = PurchaseOptions {
-        ticket: payment.ticket,
-        timeout_s: payment.timeout_s,
-        is_new_id: payment.is_new_id,
-        ..Default::default()
-    };
-    let submission = node.pay_stall_async(&code, &payment.name, payment.id, payment.amount, reference, options).await?;
-    Ok(Json(GroupSubmission { group_id: code.genesis.compute_group_id(), submission }))
+    Ok(Json(InviteView { invite: group.create_payment_code(query.with_ledger.unwrap_or(true))?.to_string() }))
 }
 
 /// Submit a top-up to the group that it names

@@ -4,6 +4,7 @@ mod archive;
 #[path = "../common/mod.rs"]
 mod common;
 mod control_totals;
+mod customers;
 mod disputes;
 mod dissolution;
 mod festival;

@@ -142,6 +142,11 @@ impl ScannedCode {
         }
     }
 
+    /// Returns whether the code is reusable, and only ticket holders can use it.
+    pub fn is_stall_code(&self) -> bool {
+        !matches!(self, Self::Member(code) if code.invite.secret.is_some())
+    }
+
     /// Returns the order that a price code asks to pay.
     pub fn get_price(&self) -> Option<&Price> {
         let (Self::Customer(CustomerCode { price, .. }) | Self::Member(PaymentCode { price, .. })) = self;

@@ -120,7 +120,12 @@ impl Group {
     }
 
     /// Returns the proof file of the final entry at `position`.
-    pub async fn export_receipt(&self, position: u64) -> Result<String> {
+    pub fn export_receipt(&self, position: u64) -> Result<String> {
+        self.block_on(self.export_receipt_async(position))
+    }
+
+    /// Like [`Self::export_receipt`], without blocking the thread while it waits for a barrier.
+    pub async fn export_receipt_async(&self, position: u64) -> Result<String> {
         let receipt =
             self.has_visit().then(|| self.read_visit(|visit| Ok(visit.find_receipt(position)))).transpose()?;
         match receipt.flatten() {
@@ -131,6 +136,11 @@ impl Group {
             }
             None => self.update_with_barrier_async(|engine, now| engine.export_receipt(now, position)).await,
         }
+    }
+
+    /// Gives notice of sleep to this group only. A visited stall needs none.
+    pub fn sleep(&self) -> Result<()> {
+        self.dispatch_command(Engine::sleep, || Ok(()))
     }
 
     /// Ends a sleep. At a visited stall it asks for the refunds and for the results that are missing.

@@ -134,7 +134,7 @@ impl Node {
             group_id,
             settings: genesis.into(),
             stall: StallView::from_genesis(genesis),
-            is_stall_code: !matches!(&code, ScannedCode::Member(code) if code.invite.secret.is_some()),
+            is_stall_code: code.is_stall_code(),
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
             price: code.get_price().map(|price| price.amount),
             price_reference: code.get_price().map(|price| price.reference.to_string()),
