@@ -6,6 +6,7 @@
 use huddle_types::{GroupId, GroupKey, Instant, PeerId};
 
 use crate::api::{LinkError, MAX_MESSAGE_BYTES, MIN_PAYLOAD_BYTES, TrafficClass};
+use crate::channel::{AirtimeModel, ChannelMonitor};
 use crate::fragment::{self, Reassembler};
 use crate::packet::{Header, decode_packet};
 use crate::peer_table::PeerTable;
@@ -28,6 +29,8 @@ pub struct CustomerLink {
     max_frame_bytes: usize,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
+    monitor: ChannelMonitor,
+    model: AirtimeModel,
 }
 
 impl CustomerLink {
@@ -41,6 +44,8 @@ impl CustomerLink {
             max_frame_bytes: max_payload_bytes - SEAL_OVERHEAD_BYTES,
             reassemblers: PeerTable::default(),
             next_packet_id: first_packet_id,
+            monitor: ChannelMonitor::default(),
+            model: AirtimeModel::INITIAL,
         })
     }
 
@@ -68,8 +73,21 @@ impl CustomerLink {
         Ok(fragments.map(|fragment| self.cipher.seal_datagram(Content::Packet, &fragment)).collect())
     }
 
+    /// Returns the factor, from 1 to 16, by which the offered load exceeds the channel's target. Lengthen retry intervals
+    /// by it. It rests on the datagrams of about the last second.
+    pub fn get_backoff_factor(&mut self, now: Instant) -> f64 {
+        self.monitor.update_rates(now);
+        self.monitor.compute_backoff_factor(self.model)
+    }
+
     /// Processes any datagram that the device hears.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> CustomerInput {
+        self.monitor.record_received(now, peer, datagram);
+        self.open_datagram(now, peer, datagram)
+    }
+
+    /// Like [`Self::handle_datagram`], for a caller that measures the channel itself.
+    pub(crate) fn open_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> CustomerInput {
         match self.cipher.open_datagram(datagram) {
             Ok((Content::Gossip, frame)) => CustomerInput::Frame(frame),
             Ok((Content::Packet, packet)) => {

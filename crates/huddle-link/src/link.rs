@@ -174,6 +174,7 @@ impl Link {
     /// groups' traffic is rejected cheaply, and counts toward the channel's load. Returns whether it is this group's.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
         self.run_maintenance(now);
+        self.channel.monitor.iter_mut().for_each(|monitor| monitor.record_received(now, peer, datagram));
         match self.cipher.open_datagram(datagram) {
             Ok((content, plaintext)) => {
                 self.statistics.received_count += 1;
@@ -188,7 +189,7 @@ impl Link {
             Err(error) => {
                 // Customers are no members, so their frames count as another group's traffic.
                 self.channel.record_foreign(now, peer, datagram);
-                match self.customer_link.as_mut().map(|link| link.handle_datagram(now, peer, datagram)) {
+                match self.customer_link.as_mut().map(|link| link.open_datagram(now, peer, datagram)) {
                     None | Some(CustomerInput::Foreign) => {}
                     Some(CustomerInput::Incomplete) => return true,
                     Some(CustomerInput::Frame(frame)) => {
@@ -272,6 +273,7 @@ impl Link {
         let Some(link) = &mut self.customer_link else { return Ok(()) };
         for payload in link.seal_frame(frame, self.channel.get_delivery_ratio())? {
             self.channel.record_foreign(now, OWN_PEER, &payload);
+            self.channel.monitor.iter_mut().for_each(|monitor| monitor.record_sent(payload.len()));
             self.statistics.sent_count += 1;
             self.statistics.sent_bytes += payload.len() as u64;
             self.transmits.push_back(Transmit { destination, payload });
@@ -321,7 +323,8 @@ impl Link {
     /// Sends a control message at once and charges it to [`TrafficClass::Sync`], so that it precedes the next symbol.
     /// On a flooded or saturated channel it would also precede the next turns, and so needs a grant.
     pub fn send_sync_message(&mut self, now: Instant, recipient: Recipient, payload: &[u8]) -> Result<(), LinkError> {
-        if (self.is_saturated() || !self.get_flooders().is_empty()) && !self.is_granted(TrafficClass::Sync) {
+        let is_full = self.is_saturated() || self.channel.is_overloaded() || !self.get_flooders().is_empty();
+        if is_full && !self.is_granted(TrafficClass::Sync) {
             return self.send_message(now, recipient, payload);
         }
         self.send_message_as(now, TrafficClass::Sync, recipient, payload)
@@ -409,6 +412,12 @@ impl Link {
     /// Returns the current estimate of the channel.
     pub fn get_channel_estimate(&self) -> ChannelEstimate {
         self.channel.get_estimate()
+    }
+
+    /// Returns the factor, from 1 to 16, by which the offered load exceeds the channel's target. Lengthen the intervals of
+    /// frames that the scheduler does not grant by it.
+    pub fn get_backoff_factor(&self) -> f64 {
+        self.channel.compute_backoff_factor()
     }
 
     /// Returns the traffic and drop counters.

@@ -43,6 +43,8 @@ pub(crate) struct ServiceRates {
     pub max_own_messages: f64,
     /// The most for all its datagrams other than turns, while a saturated channel gives it no more than that.
     pub max_own: Option<f64>,
+    /// How many members this node assumes to contend for `total`, however few of them it hears.
+    pub min_contender_count: f64,
     /// How many senders each overheard one stands for, because of loss and range.
     pub senders_per_heard: f64,
     /// The same for turns.
@@ -107,6 +109,8 @@ pub(crate) struct Scheduler {
     backlogs: BTreeMap<TrafficClass, ClassBacklog>,
     /// When this node last sent a message, and its airtime.
     last_message: (Instant, Duration),
+    /// The same for its datagrams of any class but turns.
+    last_datagram: (Instant, Duration),
     /// When [`ServiceRates::max_own`] allows the next datagram.
     own_allowed_at: Instant,
     was_bulk_last: bool,
@@ -122,7 +126,7 @@ pub(crate) struct Scheduler {
 
 impl Scheduler {
     pub fn new(now: Instant, rates: ServiceRates) -> Self {
-        let (backlogs, last_message) = Default::default();
+        let (backlogs, last_message, last_datagram) = Default::default();
         Self {
             rates,
             updated_at: now,
@@ -130,6 +134,7 @@ impl Scheduler {
             channel_backlog_s: 0.0,
             backlogs,
             last_message,
+            last_datagram,
             own_allowed_at: Instant::default(),
             was_bulk_last: false,
             transport_idle_at: now,
@@ -156,6 +161,9 @@ impl Scheduler {
         if let (None, Some(max_own)) = (sender, self.rates.max_own) {
             self.own_allowed_at = now + Duration::from_secs_f64(airtime_s / max_own);
             self.was_bulk_last = matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
+        }
+        if sender.is_none() {
+            self.last_datagram = (now, Duration::from_secs_f64(airtime_s));
         }
         if (sender, class) == (None, TrafficClass::Message) {
             self.last_message = (now, Duration::from_secs_f64(airtime_s));
@@ -189,6 +197,8 @@ impl Scheduler {
         // Symbols are polled first, so after one of them a pull or an answer gets the first claim to the limited airtime.
         let is_deferred = self.rates.max_own.is_some() && matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
         let time = time.max(self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into()));
+        let (sent_at, airtime) = self.last_datagram;
+        let time = time.max(sent_at + airtime.mul_f64((self.rates.min_contender_count - 1.0) / self.rates.total));
         match class {
             TrafficClass::Message => {
                 time.max(self.last_message.0 + self.last_message.1.div_f64(self.rates.max_own_messages))
@@ -197,6 +207,12 @@ impl Scheduler {
             _ if self.reserved.contains(&time.max(now)) => self.reserved.end,
             _ => time,
         }
+    }
+
+    /// Returns how many senders wait in the weighted classes.
+    pub fn count_contenders(&self) -> f64 {
+        let backlogs = WEIGHTS.iter().filter_map(|(class, _)| self.backlogs.get(class));
+        backlogs.flat_map(|backlog| backlog.iter_senders(&self.rates)).map(|(count, _)| count).sum()
     }
 
     /// Returns whether datagrams are waiting for the channel, so that acknowledgements are late.
@@ -252,6 +268,7 @@ mod tests {
         backfill: 0.05,
         max_own_messages: 1.0,
         max_own: None,
+        min_contender_count: 1.0,
         senders_per_heard: 1.0,
         turns_per_heard: 1.0,
     };

@@ -1,7 +1,8 @@
 //! Deterministic authenticated encryption of datagrams: the SIV construction over keyed BLAKE3.
 //!
-//! A datagram is a header byte, a tag and the ciphertext. The tag is a MAC of the header and the plaintext, and also
-//! selects the keystream. There is no nonce, so no state has to survive a restart or a disk rollback.
+//! A datagram is a header, a tag and the ciphertext. The tag is a MAC of the header and the plaintext, and also selects
+//! the keystream. There is no nonce, so no state has to survive a restart or a disk rollback. The header's count only
+//! shows every receiver what it has missed, and may repeat.
 
 use huddle_types::GroupKey;
 
@@ -13,10 +14,11 @@ const VERSION_FIELD: u8 = [1, 0, 2, 3][WIRE_VERSION % 4];
 const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;
+const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 8;
 
 /// How much longer a datagram is than its plaintext.
-pub(crate) const SEAL_OVERHEAD_BYTES: usize = 1 + TAG_BYTES;
+pub(crate) const SEAL_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 
 /// What the plaintext of a datagram holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,11 +41,18 @@ pub(crate) fn get_group_hint(datagram: &[u8]) -> u8 {
     datagram.first().map_or(0, |header| header & GROUP_HINT_MASK)
 }
 
+/// Returns how many datagrams the sender of `datagram` has sent to its group, modulo 256, if it has this wire version.
+pub(crate) fn get_datagram_count(datagram: &[u8]) -> Option<u8> {
+    let &[flags, count] = datagram.first_chunk()?;
+    (flags >> VERSION_SHIFT == VERSION_FIELD).then_some(count)
+}
+
 pub(crate) struct Cipher {
     mac_key: [u8; 32],
     stream_key: [u8; 32],
     /// Lets a receiver reject the datagrams of 31 in 32 other groups without hashing them.
     group_hint: u8,
+    sealed_count: u8,
 }
 
 impl Cipher {
@@ -52,25 +61,28 @@ impl Cipher {
             mac_key: blake3::derive_key("huddle link v1 mac", &group_key.0),
             stream_key: blake3::derive_key("huddle link v1 stream", &group_key.0),
             group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] & GROUP_HINT_MASK,
+            sealed_count: 0,
         }
     }
 
-    pub fn seal_datagram(&self, content: Content, plaintext: &[u8]) -> Vec<u8> {
+    pub fn seal_datagram(&mut self, content: Content, plaintext: &[u8]) -> Vec<u8> {
         let flag = if content == Content::Packet { PACKET_FLAG } else { 0 };
-        let header = VERSION_FIELD << VERSION_SHIFT | flag | self.group_hint;
+        self.sealed_count = self.sealed_count.wrapping_add(1);
+        let header = [VERSION_FIELD << VERSION_SHIFT | flag | self.group_hint, self.sealed_count];
         let tag = self.compute_tag(header, plaintext);
-        let mut datagram = [&[header], &tag[..], plaintext].concat();
+        let mut datagram = [&header, &tag[..], plaintext].concat();
         self.apply_keystream(&tag, &mut datagram[SEAL_OVERHEAD_BYTES..]);
         datagram
     }
 
     pub fn open_datagram(&self, datagram: &[u8]) -> Result<(Content, Vec<u8>), OpenError> {
-        let (&header, remainder) = datagram.split_first().ok_or(OpenError::Truncated)?;
+        let (&header, remainder) = datagram.split_first_chunk().ok_or(OpenError::Truncated)?;
+        let [flags, _] = header;
         let (tag, ciphertext) = remainder.split_first_chunk().ok_or(OpenError::Truncated)?;
-        if header >> VERSION_SHIFT != VERSION_FIELD {
+        if flags >> VERSION_SHIFT != VERSION_FIELD {
             return Err(OpenError::UnknownVersion);
         }
-        if header & GROUP_HINT_MASK != self.group_hint {
+        if flags & GROUP_HINT_MASK != self.group_hint {
             return Err(OpenError::WrongKey);
         }
         let mut plaintext = ciphertext.to_vec();
@@ -78,11 +90,11 @@ impl Cipher {
         if !constant_time_eq::constant_time_eq_n(tag, &self.compute_tag(header, &plaintext)) {
             return Err(OpenError::WrongKey);
         }
-        Ok((if header & PACKET_FLAG == 0 { Content::Gossip } else { Content::Packet }, plaintext))
+        Ok((if flags & PACKET_FLAG == 0 { Content::Gossip } else { Content::Packet }, plaintext))
     }
 
-    fn compute_tag(&self, header: u8, plaintext: &[u8]) -> [u8; TAG_BYTES] {
-        let digest = blake3::Hasher::new_keyed(&self.mac_key).update(&[header]).update(plaintext).finalize();
+    fn compute_tag(&self, header: [u8; HEADER_BYTES], plaintext: &[u8]) -> [u8; TAG_BYTES] {
+        let digest = blake3::Hasher::new_keyed(&self.mac_key).update(&header).update(plaintext).finalize();
         std::array::from_fn(|index| digest.as_bytes()[index])
     }
 

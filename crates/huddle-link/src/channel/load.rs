@@ -60,7 +60,7 @@ pub(super) struct LoadMeter {
     pub foreign: RateMeter,
     pub other_groups: OtherGroups,
     /// The fraction of the target that belongs to them.
-    foreign_fraction: f64,
+    pub foreign_fraction: f64,
     /// The mean utilization of the guaranteed traffic other than turns.
     borrowed_utilization: f64,
 }
@@ -70,14 +70,17 @@ impl LoadMeter {
         self.meters[class as usize].record_traffic(traffic);
     }
 
+    /// The group's fraction of the channel exceeds its equal part only up to `max_growth` times the previous fraction.
     pub fn update_rates(
         &mut self,
         now: Instant,
-        elapsed_s: f64,
+        elapsed: Duration,
         model: AirtimeModel,
         topology: Topology,
         shares: Shares,
+        max_growth: f64,
     ) {
+        let elapsed_s = elapsed.as_secs_f64();
         self.message_senders
             .remove_unused_since(now.saturating_sub(CONTENTION_WINDOW.mul_f64(BURST_TARGET / shares.service.total)));
         for meter in self.meters.iter_mut().chain([&mut self.foreign]) {
@@ -92,7 +95,10 @@ impl LoadMeter {
         let borrowed = (others - unused).clamp(0.0, others.min(shares.service.guaranteed));
         self.borrowed_utilization = borrowed + (self.borrowed_utilization - borrowed) * decay;
         let airtime_s = elapsed_s * get_target(topology);
-        self.foreign_fraction = 1.0 - self.other_groups.divide_airtime(now, airtime_s, topology.neighbor_count + 1);
+        let fraction = self.other_groups.divide_airtime(now, airtime_s, topology.neighbor_count + 1);
+        let equal_fraction = self.other_groups.compute_equal_fraction(topology.neighbor_count + 1);
+        let max_fraction = equal_fraction.max((1.0 - self.foreign_fraction) * max_growth);
+        self.foreign_fraction = 1.0 - fraction.min(max_fraction);
     }
 
     pub fn forget_borrowed_airtime(&mut self) {
@@ -138,6 +144,7 @@ impl LoadMeter {
             backfill,
             max_own_messages,
             max_own: None,
+            min_contender_count: 1.0,
             senders_per_heard,
             turns_per_heard,
         };

@@ -7,6 +7,7 @@ mod congestion;
 mod fit;
 mod flood;
 mod load;
+mod monitor;
 mod other_groups;
 mod recovery;
 mod report;
@@ -23,12 +24,14 @@ use rand::rngs::Xoshiro256PlusPlus;
 use fit::SampleWindow;
 use flood::FloodDetector;
 pub use load::GUARANTEED_FRACTION;
-use load::{LoadMeter, Shares};
+use load::{BURST_TARGET, LoadMeter, Shares};
+pub(crate) use monitor::ChannelMonitor;
 use recovery::EstimateRecovery;
 pub(crate) use report::Report;
 use report::ReportHistory;
 pub(crate) use topology::Topology;
-use traffic::{AirtimeModel, RateMeter, TYPICAL_FRAME, Traffic};
+pub(crate) use traffic::AirtimeModel;
+use traffic::{RateMeter, TYPICAL_FRAME, Traffic};
 pub(crate) use train::ProbeHeader;
 use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 
@@ -130,6 +133,10 @@ pub(crate) struct ChannelEstimator {
     neighbors: PeerTable<Neighbor>,
     samples: SampleWindow,
     load: LoadMeter,
+    /// How many members may still wait for the channel, although this node no longer hears them.
+    unheard_contender_count: f64,
+    /// `None` on unicast media, where every datagram to another device would count as lost.
+    pub monitor: Option<ChannelMonitor>,
     pub flood: FloodDetector,
     pub scheduler: Scheduler,
     /// Every datagram heard so far.
@@ -189,6 +196,8 @@ impl ChannelEstimator {
             samples: SampleWindow::default(),
             shares,
             load,
+            unheard_contender_count: 0.0,
+            monitor: (medium == Medium::Broadcast).then(ChannelMonitor::default),
             flood: FloodDetector::default(),
             scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
@@ -328,6 +337,7 @@ impl ChannelEstimator {
         let traffic = Traffic::from_datagram(datagram_bytes) * copy_count as f64;
         let airtime_s = self.compute_airtime_s(traffic);
         self.load.record_traffic(self.get_metered_class(class), traffic);
+        self.monitor.iter_mut().for_each(|monitor| monitor.record_sent(datagram_bytes));
         if class != TrafficClass::Excess {
             self.sent_meter.record_traffic(traffic);
         }
@@ -442,7 +452,7 @@ impl ChannelEstimator {
 
     /// Recomputes the estimate from the observations of the last `elapsed`, which must be positive.
     pub fn update_estimate(&mut self, now: Instant, elapsed: Duration) {
-        self.load.update_rates(now, elapsed.as_secs_f64(), self.pooled_model, self.get_topology(), self.shares);
+        self.update_load(now, elapsed);
         for meter in [&mut self.sent_meter, &mut self.received_meter] {
             meter.update_rate(elapsed.as_secs_f64(), OWN_TRAFFIC_TIME_CONSTANT_S);
         }
@@ -474,7 +484,19 @@ impl ChannelEstimator {
         }
 
         self.update_shares(now);
-        tracing::trace!(model = ?self.pooled_model, shares = ?self.shares, self.delivery_ratio, flooders = ?self.flood.flooders(), "updated the estimate");
+        tracing::trace!(load = self.compute_offered_load(), model = ?self.pooled_model, shares = ?self.shares, self.delivery_ratio, flooders = ?self.flood.flooders(), "updated the estimate");
+    }
+
+    /// Updates the meters. Airtime counts as released only as far as the monitor confirms that datagrams arrive.
+    fn update_load(&mut self, now: Instant, elapsed: Duration) {
+        let max_growth = self.monitor.as_mut().map_or(f64::MAX, |monitor| monitor.take_max_growth(now, elapsed));
+        let is_collapsed = self.monitor.as_ref().is_some_and(ChannelMonitor::is_collapsed);
+        let share_growth = if is_collapsed { 0.0 } else { max_growth };
+        self.load.update_rates(now, elapsed, self.pooled_model, self.get_topology(), self.shares, share_growth);
+        // A group that is alone on the channel falls silent whenever it has nothing to send.
+        let member_count = self.voter_count.max(self.neighbors.len() + 1) as f64;
+        let contender_count = self.scheduler.count_contenders().min(member_count) * self.load.foreign_fraction;
+        self.unheard_contender_count = self.unheard_contender_count.max(contender_count) / max_growth;
     }
 
     fn iter_active_reports(&self, now: Instant) -> impl Iterator<Item = &ReportHistory> {
@@ -506,10 +528,12 @@ impl ChannelEstimator {
     }
 
     fn update_shares(&mut self, now: Instant) {
-        self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), self.delivery_ratio);
+        let delivery_ratio = self.monitor.as_ref().map_or(self.delivery_ratio, ChannelMonitor::get_delivery_ratio);
+        self.shares = self.load.compute_shares(self.pooled_model, self.get_topology(), delivery_ratio);
         self.shares.turns /= self.compute_expansion();
         if self.medium == Medium::Broadcast {
             self.reduce_contention();
+            self.shares.service.min_contender_count = self.unheard_contender_count.max(1.0);
         }
         if self.is_draining {
             self.shares.turns *= DRAIN_FRACTION;
@@ -574,8 +598,23 @@ impl ChannelEstimator {
             bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
             airtime_share: self.shares.turns,
-            is_busy: self.scheduler.is_busy(),
+            is_busy: self.scheduler.is_busy() || self.compute_offered_load() > BURST_TARGET,
         }
+    }
+
+    /// Returns the factor by which a sender without a scheduler lengthens its retry intervals.
+    pub fn compute_backoff_factor(&self) -> f64 {
+        self.monitor.as_ref().map_or(1.0, |monitor| monitor.compute_backoff_factor(self.pooled_model))
+    }
+
+    /// Returns the airtime per second of all datagrams in range, or 0 on unicast media.
+    fn compute_offered_load(&self) -> f64 {
+        self.monitor.as_ref().map_or(0.0, |monitor| monitor.compute_offered_load(self.pooled_model))
+    }
+
+    /// Returns whether more is offered than the channel can carry, or waiting members have become inaudible.
+    pub fn is_overloaded(&self) -> bool {
+        self.compute_offered_load() > 1.0 || self.unheard_contender_count > 1.0
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -620,6 +659,8 @@ impl ChannelEstimator {
         let rate_in_range = (self.load.get_rate(TrafficClass::Turn) + self.load.get_rate(TrafficClass::Message))
             * hidden_factor.recip();
         let shared_rate = self.estimate_shared_unicast_rate();
+        // Datagrams that collide share their airtime, so counting all of them as cross traffic makes the channel look faster.
+        let expected_ratio = self.delivery_ratio.max(if self.is_overloaded() { 1.0 } else { 0.0 });
         let mut has_new_sample = false;
         for (peer, neighbor) in self.neighbors.iter_mut() {
             let train = neighbor.train.take_if(|train| train.is_finished(now));
@@ -636,7 +677,7 @@ impl ChannelEstimator {
             }
             // Probes that all arrive at one instant have waited for a paused process.
             let has_duration = sample.interval_s != 0.0 || sample.interval_error_s != 0.0;
-            if has_duration && sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * self.delivery_ratio {
+            if has_duration && sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * expected_ratio {
                 self.samples.insert_sample(now, peer, sample);
                 has_new_sample = true;
             }

@@ -39,6 +39,12 @@ impl OtherGroups {
         group.backlog_s += airtime_s * if is_backlogged { DEMAND_FACTOR } else { BURST_FACTOR };
     }
 
+    /// Returns the fraction that a group of `member_count` members gets if every group is backlogged.
+    pub fn compute_equal_fraction(&self, member_count: usize) -> f64 {
+        let other_count: usize = self.groups.values().map(|group| group.members.len()).sum();
+        (member_count as f64 / (member_count + other_count) as f64).max(MIN_FRACTION)
+    }
+
     /// Divides the `airtime_s` that was available since the last call, and returns the fraction that a group of
     /// `member_count` members gets.
     pub fn divide_airtime(&mut self, now: Instant, airtime_s: f64, member_count: usize) -> f64 {

@@ -8,7 +8,7 @@ const MAX_ERROR_FACTOR: f64 = 1.5;
 
 /// A number of datagrams and their total length, or a rate of both.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Traffic {
+pub(crate) struct Traffic {
     pub frame_count: f64,
     pub bytes: f64,
 }
@@ -43,7 +43,7 @@ impl Mul<f64> for Traffic {
 
 /// A datagram occupies the channel for `(length + overhead_bytes) * byte_time_s`.
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub(super) struct AirtimeModel {
+pub(crate) struct AirtimeModel {
     pub byte_time_s: f64,
     pub overhead_bytes: f64,
 }

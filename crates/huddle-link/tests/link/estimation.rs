@@ -1,6 +1,6 @@
 use std::ops::RangeInclusive;
 
-use huddle_link::TrafficClass;
+use huddle_link::{Recipient, TrafficClass};
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, Medium};
 
@@ -51,7 +51,7 @@ fn estimation_costs_under_one_percent_of_the_channel_and_nothing_when_idle() {
     let mut network = start_network(RadioConfig::default(), &[80]);
     assert_airtime(&mut network, 0.66..=0.69);
     let frames_per_s = measure_gossip_rates(&mut network, 40.0).iter().sum::<f64>();
-    let gossip_ratio = frames_per_s * (GOSSIP_BYTES + 109) as f64 * 8e-6;
+    let gossip_ratio = frames_per_s * (GOSSIP_BYTES + 110) as f64 * 8e-6;
     assert_airtime(&mut network, gossip_ratio - 0.01..=gossip_ratio + 0.01);
     network.stop_gossip();
     network.run_for(1.0);
@@ -79,7 +79,7 @@ fn capacity_is_measured_on_links_that_gossip_does_not_fill() {
         let network = start_network(RadioConfig { medium, bitrate_bps, ..RadioConfig::default() }, &[20]);
         let estimate = network.nodes[0].link.get_channel_estimate();
         let airtime_s = (GOSSIP_BYTES as f64 + estimate.frame_overhead_bytes) / estimate.bytes_per_s;
-        let expected_s = ((GOSSIP_BYTES + 109) * 8) as f64 / bitrate_bps as f64;
+        let expected_s = ((GOSSIP_BYTES + 110) * 8) as f64 / bitrate_bps as f64;
         assert!((0.8..1.25).contains(&(airtime_s / expected_s)), "{medium:?}: {estimate:?}");
     }
 }
@@ -114,6 +114,27 @@ fn airtime_that_other_groups_release_is_used_within_a_second() {
     network.run_for(1.0);
     let ratio = network.measure_airtime_ratio(2.0);
     assert!(ratio > 0.6, "airtime is {ratio}");
+}
+
+#[test]
+fn overload_by_many_groups_keeps_the_throughput_of_a_contended_channel() {
+    let mut network = Network::new(RadioConfig { contention: true, ..RadioConfig::default() }, &[20; 12], 1);
+    let mut start = network.get_statistics();
+    // Every member offers a message every 240 ms, which is 4 times the capacity.
+    for step in 0..20_000 {
+        let message = [0; 380];
+        network.call_link(step % 240, |link, now| link.send_message(now, Recipient::Neighbors, &message)).unwrap();
+        network.run_for(0.001);
+        network.nodes[step % 240].events.clear();
+        if step == 10_000 {
+            start = network.get_statistics();
+        }
+    }
+    let end = network.get_statistics();
+    let intact_count = end.total.frame_count - start.total.frame_count - (end.collided_count - start.collided_count);
+    let throughput = intact_count as f64 * 0.004 / 10.0;
+    assert!(throughput > 0.6, "throughput is {throughput}");
+    assert!(network.nodes[0].link.get_backoff_factor() > 1.0);
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn first_frame_is_encrypted_and_carries_a_report() {
     let (mut sender, mut receiver) = create_pair(1400);
     let frame = b"a plaintext gossip frame".to_vec();
     let datagrams = seal_frame(&mut sender, &frame);
-    assert_eq!(datagrams.iter().map(Vec::len).collect::<Vec<_>>(), [frame.len() + 20]);
+    assert_eq!(datagrams.iter().map(Vec::len).collect::<Vec<_>>(), [frame.len() + 21]);
     assert!(!datagrams[0].windows(9).any(|window| window == b"plaintext"));
     assert_eq!(open_datagrams(&mut receiver, &datagrams), [LinkEvent::Gossip { peer: PeerId(0), frame }]);
 }
@@ -43,7 +43,7 @@ fn every_flipped_bit_and_truncation_is_a_counted_drop() {
         invalid.push(copy);
     }
     assert_eq!(open_datagrams(&mut receiver, &invalid), []);
-    let expected = DropCounts { unknown_version: 2, wrong_key: 12 + 166, malformed: 9 };
+    let expected = DropCounts { unknown_version: 2, wrong_key: 12 + 174, malformed: 10 };
     assert_eq!(receiver.get_statistics().drops, expected);
 }
 
