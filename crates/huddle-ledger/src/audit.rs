@@ -33,6 +33,9 @@ pub enum AuditError {
     /// An account is expelled without cause.
     #[error("account {} is expelled without a valid fork proof", .0.0)]
     ForkProof(AccountId),
+    /// The sales index credits the takings with more than customers signed.
+    #[error("a sale is not validly signed, is counted twice or exceeds the value of its ticket or top-up")]
+    Sale,
 }
 
 pub(crate) struct Auditor<'a> {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use huddle_types::{Account, AccountId, Amount, PublicKey};
 use serde::Serialize;
 
-use crate::VerifiedStatement;
+use crate::{Ledger, VerifiedStatement};
 
 /// The payments that bring a group's balances to zero.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,13 +42,19 @@ pub struct Payment<P = AccountId> {
 impl Clearing {
     /// Clears all `accounts` of a group. If one has the key `cash_holder`, it pays out the issuer's money as a member.
     pub fn new(accounts: &[&Account], cash_holder: Option<PublicKey>) -> Self {
-        Self::clear_accounts(accounts, cash_holder, &BTreeMap::new())
+        Self::clear_accounts(accounts, cash_holder, &BTreeMap::new(), 0)
+    }
+
+    /// Like [`Self::new`] for the `accounts` of `ledger`, whose sale requests have brought in the issuer's money too.
+    pub fn from_ledger(accounts: &[&Account], ledger: &Ledger) -> Self {
+        Self::clear_accounts(accounts, Some(ledger.genesis().issuer), &BTreeMap::new(), ledger.sales().get_net_total())
     }
 
     /// Clears the proven balances of `statement` from the funds that it shows. There are no `payments` if any balance is
     /// unproven, because a missing account may have repaid a debt or deposited cash with `cash_holder`.
     pub fn from_statement(statement: &VerifiedStatement, cash_holder: Option<PublicKey>) -> Self {
-        let mut clearing = Self::clear_accounts(&statement.list_accounts(), cash_holder, &statement.unproven_balances);
+        let mut clearing =
+            Self::clear_accounts(&statement.list_accounts(), cash_holder, &statement.unproven_balances, 0);
         if statement.get_missing_account_count() > 0 || statement.unproven_balances.values().any(|&amount| amount > 0) {
             clearing.payments.clear();
         }
@@ -59,8 +65,9 @@ impl Clearing {
         accounts: &[&Account],
         cash_holder: Option<PublicKey>,
         unproven_balances: &BTreeMap<AccountId, i128>,
+        sales_total: i128,
     ) -> Self {
-        let funds = allocate_funds(accounts, unproven_balances);
+        let funds = allocate_funds(accounts, unproven_balances, sales_total);
         let total: i128 = funds.iter().copied().map(i128::from).sum();
         let holder_index = accounts.iter().position(|account| Some(account.key) == cash_holder);
         let clear_account = |(index, (account, owed)): (usize, (&&Account, Amount))| {
@@ -82,9 +89,14 @@ fn get_funding(account: &Account) -> i128 {
 /// Distributes the issuer's money over the positive balances. Each account first gets back what it brought in itself,
 /// so that members who lend each other credit cannot take another member's unspent deposit.
 /// `unproven_balances` are paid to nobody: no signature shows that their owners spent them.
-fn allocate_funds(accounts: &[&Account], unproven_balances: &BTreeMap<AccountId, i128>) -> Vec<Amount> {
+fn allocate_funds(
+    accounts: &[&Account],
+    unproven_balances: &BTreeMap<AccountId, i128>,
+    sales_total: i128,
+) -> Vec<Amount> {
     let get_own_part = |account: &Account| i128::from(account.balance).clamp(0, get_funding(account));
-    let mut remaining: i128 = accounts.iter().map(|account| get_funding(account) - get_own_part(account)).sum();
+    let mut remaining =
+        sales_total + accounts.iter().map(|account| get_funding(account) - get_own_part(account)).sum::<i128>();
     (accounts.iter())
         .map(|account| {
             let payable = (i128::from(account.balance) - unproven_balances.get(&account.id).unwrap_or(&0)).max(0);

@@ -9,7 +9,7 @@ use serde_json::value::RawValue;
 use crate::execution::ensure;
 use crate::merkle::{self, Nodes, Subtrees};
 use crate::state::State;
-use crate::{Ledger, ProofError, Statement, VerifiedStatement};
+use crate::{Ledger, ProofError, SalesIndex, Statement, VerifiedStatement};
 
 /// What shows that neither of two logs extends the other.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +26,9 @@ pub enum Contradiction {
     /// The longer log lacks a record of this account.
     #[error("the longer one lacks an entry of account {}", .0.0)]
     Account(AccountId),
+    /// The longer log's sales index does not extend the shorter one's.
+    #[error("the longer one lacks a sale or a refund of the other")]
+    Sales,
 }
 
 /// What a ledger or a statement shows of its history.
@@ -33,19 +36,24 @@ struct History<'a> {
     group: GroupId,
     checkpoint: Option<&'a Checkpoint>,
     state: &'a State,
+    sales: &'a SalesIndex,
     accounts: BTreeMap<AccountId, &'a Account>,
     nodes: Nodes,
 }
 
 impl<'a> History<'a> {
-    fn new(group: GroupId, checkpoint: Option<&'a Checkpoint>, state: &'a State) -> Self {
+    fn new(group: GroupId, checkpoint: Option<&'a Checkpoint>, state: &'a State, sales: &'a SalesIndex) -> Self {
         let accounts = state.accounts.iter().map(|(&id, account)| (id, account)).collect();
-        Self { group, checkpoint, state, accounts, nodes: state.log.iter_peaks().collect() }
+        Self { group, checkpoint, state, sales, accounts, nodes: state.log.iter_peaks().collect() }
     }
 
     fn from_statement(statement: &'a VerifiedStatement) -> Self {
-        let mut history =
-            Self::new(*statement.group(), statement.certificate().map(|each| &each.checkpoint), &statement.state);
+        let mut history = Self::new(
+            *statement.group(),
+            statement.certificate().map(|each| &each.checkpoint),
+            &statement.state,
+            statement.sales(),
+        );
         history.accounts.extend(statement.source.archived.iter().map(|(&id, archived)| (id, &archived.account)));
         let mut log = statement.source.state.as_ref().map(|state| state.log.clone()).unwrap_or_default();
         history.nodes.extend(log.iter_peaks());
@@ -72,6 +80,7 @@ impl<'a> History<'a> {
             ensure(is_equal, Contradiction::Log(length))?;
         }
         ensure(longer.state.is_dissolved || !shorter.state.is_dissolved, Contradiction::Dissolution)?;
+        ensure(longer.sales.has_prefix(&shorter.sales.head()), Contradiction::Sales)?;
         for (id, fingerprint) in longer.state.archive.iter_key_fingerprints() {
             let has_key = |earlier: &&Account| Fingerprint::compute(&self.group, &earlier.key.0) == fingerprint;
             ensure(shorter.accounts.get(&id).is_none_or(has_key), Contradiction::Account(id))?;
@@ -114,8 +123,8 @@ impl Ledger {
     /// contradiction too. `None` does not prove that one log extends the other, which takes [`Subtrees`].
     pub fn find_contradiction(&self, other: &Self, certificates: [Option<&Certificate>; 2]) -> Option<Contradiction> {
         let [own_checkpoint, other_checkpoint] = certificates.map(|each| Some(&each?.checkpoint));
-        let own = History::new(self.group, own_checkpoint, &self.state);
-        own.check_against(&History::new(other.group, other_checkpoint, &other.state)).err()
+        let own = History::new(self.group, own_checkpoint, &self.state, &self.sales);
+        own.check_against(&History::new(other.group, other_checkpoint, &other.state, &other.sales)).err()
     }
 }
 

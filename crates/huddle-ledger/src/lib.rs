@@ -34,6 +34,8 @@ mod refund;
 mod renewal;
 mod requests;
 mod roster_plan;
+mod sale_book;
+mod sale_receipt;
 #[cfg(feature = "testing")]
 pub mod sale_testing;
 mod sales;
@@ -42,6 +44,7 @@ mod snapshot;
 mod stall;
 mod state;
 mod statement;
+mod statement_sales;
 mod tail;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -67,6 +70,8 @@ pub use receipt::Receipt;
 pub use refund::get_refunded_total;
 pub use renewal::{Cut, Renewal, RenewalError, StoreStatus, Support, assess_support, get_max_lost_count};
 pub use requests::OpenRequest;
+pub use sale_book::{FIRST_SALE_ACCOUNT, SaleBook, UnpaidSales};
+pub use sale_receipt::{ConflictingResult, SaleConflict, VerifiedSaleReceipt};
 pub use sales::MAX_SALES_INDEX_LENGTH;
 pub use sales_index::SalesIndex;
 pub use snapshot::{Snapshot, SnapshotError};

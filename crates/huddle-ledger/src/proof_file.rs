@@ -5,15 +5,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use huddle_types::{
-    CertificateConflict, DoubleDrawProof, ForkProof, GroupId, InvalidEvent, PublicKey, Purpose, Verifier,
+    CertificateConflict, DoubleDrawProof, ForkProof, Genesis, GroupId, InvalidEvent, PublicKey, Purpose, SaleReceipt,
+    SaleResult, SaleTerms, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
 use crate::{
-    AuditError, ChainError, HistoryConflict, Identity, KnownStalls, LogConflict, Receipt, SnapshotError, Statement,
-    VerifiedStatement,
+    AuditError, ChainError, ConflictingResult, HistoryConflict, Identity, KnownStalls, LogConflict, Receipt,
+    SaleConflict, SnapshotError, Statement, VerifiedSaleReceipt, VerifiedStatement,
 };
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
@@ -21,10 +22,10 @@ const VERSION: u32 = 2;
 /// The size of the largest proof file that is read.
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
 
-/// The content of a proof file. `S` is [`Statement`] before verification and [`VerifiedStatement`] after it.
+/// The content of a proof file. The parameters are those of [`VerifiedProof`] after verification.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Proof<S = Statement> {
+pub enum Proof<S = Statement, R = SaleReceipt> {
     /// A key signed two conflicting events.
     Fork(Box<ForkProof>),
     /// A ticket's value was signed over twice.
@@ -39,10 +40,14 @@ pub enum Proof<S = Statement> {
     HistoryConflict(Box<HistoryConflict<S>>),
     /// Keys signed the checkpoints of two different logs.
     LogConflict(Box<LogConflict>),
+    /// A stall's voters gave a customer's request this result.
+    SaleReceipt(Box<R>),
+    /// A stall's voters signed a result that contradicts another, or a statement.
+    SaleConflict(Box<SaleConflict<S, R>>),
 }
 
 /// A proof that passed [`verify_proof_file`]. `Display` states in one line what it shows.
-pub type VerifiedProof = Proof<VerifiedStatement>;
+pub type VerifiedProof = Proof<VerifiedStatement, VerifiedSaleReceipt>;
 
 /// Other fields are ignored, such as the `member_payments` of release 0.4.
 #[derive(Serialize, Deserialize)]
@@ -142,6 +147,8 @@ fn verify_content(
             Proof::Statement(Box::new(statement.verify(verifier)?))
         }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
+        Proof::SaleReceipt(receipt) => Proof::SaleReceipt(Box::new(VerifiedSaleReceipt::verify(*receipt, verifier)?)),
+        Proof::SaleConflict(conflict) => Proof::SaleConflict(Box::new(conflict.verify(verifier)?)),
         _ => return Err(ProofError::Invalid("the two signed values do not conflict, or a signature does not verify")),
     };
     match expected_group {
@@ -161,17 +168,52 @@ impl VerifiedProof {
             Self::Receipt(receipt) => vec![receipt.genesis.compute_group_id()],
             Self::Statement(statement) => vec![*statement.group()],
             Self::HistoryConflict(conflict) => vec![*conflict.statements[0].group()],
+            Self::SaleReceipt(receipt) => vec![receipt.group],
+            Self::SaleConflict(conflict) => vec![conflict.receipt.group],
         }
     }
 }
 
+fn describe_purchase(genesis: &Genesis, terms: &SaleTerms) -> String {
+    let keys = Vec::from_iter(terms.draws.iter().map(|draw| draw.source.get_key().to_string())).join(" and ");
+    let (amount, stall) = (genesis.currency.format_money(terms.get_amount()), genesis.name.as_str());
+    format!(
+        "purchase of {amount} with reference {:?} from {keys} ({:?}) at {stall:?}",
+        terms.memo.as_str(),
+        terms.name.as_str()
+    )
+}
+
+fn describe_sale_receipt(verified: &VerifiedSaleReceipt) -> String {
+    let SaleReceipt { genesis, request, .. } = &verified.receipt;
+    let result = match verified.result {
+        SaleResult::Applied { position, refunded: 0 } => format!("applied, final at position {position}"),
+        SaleResult::Applied { position, refunded } => {
+            format!("applied, final at position {position}, with {} REFUNDED", genesis.currency.format_money(refunded))
+        }
+        SaleResult::Rejected { position, reason } => format!("REJECTED ({reason}), final at position {position}"),
+        SaleResult::Repeated { position, .. } => {
+            format!("NOT PAID, because it repeats the purchase at position {position}")
+        }
+        SaleResult::NeverOrdered => "NOT PAID, because the stall will never order it".to_owned(),
+    };
+    format!("{}, {result}", describe_purchase(genesis, &request.terms))
+}
+
 fn describe_record(receipt: &Receipt<VerifiedStatement>) -> String {
+    let result = receipt.record.get_rejection().map_or("applied".to_owned(), |reason| format!("REJECTED ({reason})"));
+    if let Some(sale) = receipt.record.as_sale_record() {
+        return format!("{}, {result}", describe_purchase(&receipt.genesis, &sale.request.terms));
+    }
+    if let Some(refund) = receipt.record.as_entry().and_then(|entry| entry.operation.as_sale_refund()) {
+        let amount = receipt.genesis.currency.format_money(refund.amount);
+        return format!("refund for position {} of {amount}, {result}", refund.position);
+    }
     let Some((entry, transfer)) =
         receipt.record.as_entry().and_then(|entry| Some((entry, entry.operation.as_transfer()?)))
     else {
         return "a record that is not a transfer".to_owned();
     };
-    let result = entry.rejection.map_or("applied".to_owned(), |rejection| format!("REJECTED ({rejection})"));
     let [payer, payee] = [entry.account, transfer.payee].map(|id| {
         let describe = |party: Identity| format!("{} ({:?})", party.key, party.name.as_str());
         receipt.find_party(id).map_or_else(|| format!("account {}", id.0), describe)
@@ -189,6 +231,12 @@ fn describe_statement(statement: &VerifiedStatement) -> String {
     let mut text = format!("{account_count} accounts after {} records", statement.log().length());
     if let missing_count @ 1.. = statement.get_missing_account_count() {
         text += &format!(", INCOMPLETE ({missing_count} archived accounts are missing)");
+    }
+    if let sale_count @ 1.. = statement.sales().iter_applied_sales().count() {
+        text += &format!(", {sale_count} sales");
+        if let missing_count @ 1.. = sale_count - statement.list_proven_sales().len() {
+            text += &format!(", INCOMPLETE (the signed requests of {missing_count} sales are missing)");
+        }
     }
     match statement.uncertified_records().len() {
         _ if statement.is_closed() => text + ", closed",
@@ -231,6 +279,19 @@ impl fmt::Display for VerifiedProof {
             }
             Self::Receipt(receipt) => {
                 ("receipt", format!("{}, final at position {}", describe_record(receipt), receipt.position))
+            }
+            Self::SaleReceipt(receipt) => ("receipt", describe_sale_receipt(receipt)),
+            Self::SaleConflict(conflict) => {
+                let other = match &conflict.other {
+                    ConflictingResult::Receipt(other) => format!("another shows a {}", describe_sale_receipt(other)),
+                    ConflictingResult::Statement(other) => {
+                        format!("its log of {} records does not", other.log().length())
+                    }
+                };
+                let signers =
+                    Vec::from_iter(conflict.receipt.list_signers().iter().map(ToString::to_string)).join(", ");
+                let receipt = describe_sale_receipt(&conflict.receipt);
+                ("conflicting results", format!("a receipt signed by {signers} shows a {receipt}, and {other}"))
             }
             Self::Statement(statement) => ("statement", describe_statement(statement)),
             Self::HistoryConflict(conflict) => {

@@ -11,7 +11,7 @@ use huddle_types::{Account, AccountId, Amount, Balance, Fingerprint, PublicKey, 
 use crate::VerifiedStatement;
 use crate::money::insert_or_replace;
 
-fn add_to_balance(account: &mut Account, amount: i128) {
+pub(crate) fn add_to_balance(account: &mut Account, amount: i128) {
     account.balance = (i128::from(account.balance) + amount).clamp(Balance::MIN.into(), Balance::MAX.into()) as Balance;
 }
 
@@ -96,10 +96,13 @@ impl<'a> Head<'a> {
                 && fingerprints.contains(&Fingerprint::compute(statement.group(), &account.key.0))
         }));
         let surplus: i128 = accounts.values().chain(&omitted).map(|account| account.get_net_transfers()).sum();
+        let sales_total = statement.sales().get_net_total();
         Self {
             omitted_ids: omitted.iter().map(|account| account.id).collect(),
-            missing_credit: (-surplus).max(0),
-            takings_shortfall: find_takings(accounts.values().copied()) - find_takings(merged_accounts.iter()),
+            missing_credit: (sales_total - surplus).max(0),
+            takings_shortfall: find_takings(accounts.values().copied())
+                - sales_total
+                - find_takings(merged_accounts.iter()),
             accounts,
         }
     }
@@ -192,6 +195,10 @@ impl VerifiedStatement {
             let ticket_keys = account.draws.iter().map(|drawn| drawn.ticket.key);
             contested_refunds
                 .extend(ticket_keys.map(|key| (key, compute_contested_refund(account, &key, versions, &heads))));
+        }
+        // The sale requests of all histories are joined separately, starting from those of this one.
+        if let Some(takings) = accounts.first_mut().filter(|account| account.id == AccountId(0)) {
+            add_to_balance(takings, self.sales().get_net_total());
         }
         (self.unproven_balances, self.contested_refunds) = (unproven_balances, contested_refunds);
         self.reconciled_accounts = Some(accounts);

@@ -1,6 +1,6 @@
 //! Extends [`TestGroup`] to a stall whose customers have no account.
 
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 
 use huddle_types::{
     Amount, BearerTicket, Currency, Genesis, Item, Name, PaymentSource, Position, PurchaseTag, ResultShare, SaleDraw,
@@ -8,6 +8,7 @@ use huddle_types::{
     VoterKeys,
 };
 
+use crate::Statement;
 use crate::testing::{TestGroup, create_genesis, derive_key, derive_seed};
 
 /// Returns the key that issues the vendor identities, tickets and top-ups of [`create_stall_genesis`].
@@ -99,6 +100,14 @@ impl TestGroup {
         let result = self.carry_sale(&request);
         let Some(SaleResult::Applied { position, .. }) = result else { panic!("the sale has the result {result:?}") };
         (position, request)
+    }
+
+    /// Certifies a checkpoint, and returns its statement with the sale requests at `positions`.
+    pub fn export_sales_statement(&mut self, positions: impl RangeBounds<usize>) -> Statement {
+        self.certify_checkpoint();
+        let mut statement = self.export_statement().with_sales_index(self.ledger.sales());
+        statement.add_sale_requests(&self.log[(positions.start_bound().cloned(), positions.end_bound().cloned())]);
+        statement
     }
 
     /// Returns the receipt in which every voter gives `request` this `result`, whatever the ledger says.

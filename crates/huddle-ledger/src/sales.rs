@@ -130,6 +130,7 @@ impl Ledger {
                 ensure(!self.is_account_credential(key), Rejection::TicketUsed)?;
             }
             PaymentSource::TopUp { payee, series } => {
+                ensure(!self.holds_locked_takings(payee), Rejection::TakingsLocked)?;
                 let account = self.find_account_id(payee).map(|id| self.state.get_account(id)).transpose()?;
                 ensure(account.is_none_or(|account| account.get_series_total(*series) == 0), Rejection::DepositUsed)?;
             }

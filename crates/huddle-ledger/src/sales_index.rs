@@ -100,9 +100,12 @@ impl SalesIndex {
         (range.start..range.end.min(self.head.length)).map(|index| &self.entries[index as usize])
     }
 
-    /// Iterates over the applied and the rejected requests in the order of the log.
-    pub fn iter_sales(&self) -> impl Iterator<Item = &IndexedSale> {
-        self.by_position.values().filter_map(|&index| self.get_sale(index))
+    /// Iterates over the applied sales in the order of the log.
+    pub fn iter_applied_sales(&self) -> impl Iterator<Item = &IndexedSale> {
+        self.entries.iter().filter_map(|entry| match entry {
+            IndexEntry::Sale(sale) if sale.rejection.is_none() => Some(sale),
+            _ => None,
+        })
     }
 
     /// Returns the sum of the applied sales, less their refunds.
@@ -129,9 +132,13 @@ impl SalesIndex {
         self.refunded_totals.get(&position).copied().unwrap_or(0)
     }
 
+    pub(crate) fn find_sale_by_id(&self, id: &SaleId) -> Option<&IndexedSale> {
+        self.get_sale(*self.by_id.get(id)?)
+    }
+
     /// Returns the result of the request `id`, if it has a record.
     pub fn find_request(&self, id: &SaleId) -> Option<SaleResult> {
-        let sale = self.get_sale(*self.by_id.get(id)?)?;
+        let sale = self.find_sale_by_id(id)?;
         Some(match self.find_first_sale(&sale.purchase) {
             Some(first) if sale.rejection == Some(Rejection::RepeatedId) => {
                 SaleResult::Repeated { position: first.position, rejection: first.rejection }

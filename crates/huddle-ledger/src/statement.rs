@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_types::codec::DecodeError;
 use huddle_types::{
     Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash,
-    InvalidGenesis, LogRecord, Position, PublicKey, SecretKey, Signature, TimestampMs, Verifier,
+    InvalidGenesis, LogRecord, Position, PublicKey, SaleId, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,11 @@ use crate::audit::{Auditor, check_conservation, check_uniqueness};
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::state::State;
+use crate::statement_sales::{StatementSales, VerifiedSales};
 use crate::tail::REPLAY_TIMEOUT;
-use crate::{AuditError, KnownStalls, Ledger, OpenRequest, ProofError, SnapshotError, Tail};
+use crate::{
+    AuditError, KnownStalls, Ledger, OpenRequest, ProofError, SalesIndex, SnapshotError, Tail, VerifiedSaleReceipt,
+};
 
 type ArchivedAccounts = BTreeMap<AccountId, ArchivedAccount>;
 
@@ -38,6 +41,8 @@ pub struct Statement {
     pub(crate) chain: Vec<Certificate>,
     #[serde(default, skip_serializing_if = "Tail::is_empty")]
     events: Tail,
+    #[serde(default, skip_serializing_if = "StatementSales::is_empty")]
+    sales: StatementSales,
     /// The key of the member whose history this is, and its signature.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     exporter: Option<(PublicKey, Signature)>,
@@ -74,6 +79,7 @@ impl Statement {
             uncertified_records: Vec::new(),
             chain: Vec::new(),
             events: Tail::default(),
+            sales: StatementSales::default(),
             exporter: None,
             is_ticket_evidence: false,
             known_stalls: None,
@@ -99,6 +105,24 @@ impl Statement {
     pub fn with_tail(self, events: Tail, ledger: &Ledger, archived_accounts: &[ArchivedAccount]) -> Self {
         let archived = select_archived(&ledger.state, archived_accounts);
         Self { is_closed: ledger.is_dissolved(), archived, events, ..self }
+    }
+
+    /// Adds the part of a stall's sales `index` that the checkpoint covers. A statement that lacks it does not verify.
+    pub fn with_sales_index(mut self, index: &SalesIndex) -> Self {
+        self.sales.set_entries(index, self.state.as_ref().map_or(0, |state| state.sales.head.length));
+        self
+    }
+
+    /// Adds the applied sale requests among `records`, which must precede the checkpoint, and returns their number.
+    /// Settlement pays no sale without its request.
+    pub fn add_sale_requests(&mut self, records: &[LogRecord]) -> usize {
+        self.sales.add_requests(records)
+    }
+
+    /// Returns the statement without what [`Self::add_sale_requests`] has added.
+    pub(crate) fn remove_sale_requests(mut self) -> Self {
+        self.sales.clear_requests();
+        self
     }
 
     /// Marks the statement as the history that the holder of `key` saw. If the voters made another history final too,
@@ -140,13 +164,14 @@ impl Statement {
             auditor.audit_active_accounts(&state)?;
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
+        ledger.attach_sales_index(self.sales.decode_index()?)?;
         let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
         let tail_voters = ledger.roster().voters.iter().filter(|_| !tail_records.is_empty()).map(|voter| voter.key);
         let is_signed_by_founder_only = (self.chain.iter().flat_map(Certificate::get_signers))
             .chain(tail_voters)
             .chain(self.exporter.map(|(key, _)| key))
             .all(|key| key == self.genesis.founder);
-        let state = ledger.state;
+        let (state, sales_index) = (ledger.state, ledger.sales);
         ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(
             self.uncertified_records.is_empty() || !self.is_closed && self.events.is_empty(),
@@ -161,11 +186,15 @@ impl Statement {
         if let Some(known_stalls) = &self.known_stalls {
             known_stalls.verify((&self.genesis, &self.compute_digest()), verifier)?;
         }
+        let verified_sales =
+            self.sales.verify(&auditor, sales_index, &tail_records, &list_accounts(&state, &self.archived))?;
         let verified = VerifiedStatement {
             group,
             source: self,
             state,
             tail_records,
+            verified_sales,
+            sale_receipt: None,
             is_signed_by_founder_only,
             reconciled_accounts: None,
             unproven_balances: BTreeMap::new(),
@@ -189,6 +218,9 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
+    pub(crate) verified_sales: VerifiedSales,
+    /// See [`VerifiedSaleReceipt::into_statement`].
+    pub(crate) sale_receipt: Option<Arc<VerifiedSaleReceipt>>,
     /// Whether the statement was part of a receipt.
     pub(crate) is_receipt: bool,
     is_signed_by_founder_only: bool,
@@ -244,6 +276,16 @@ impl VerifiedStatement {
     /// The log that the statement proves to be final.
     pub fn log(&self) -> &crate::merkle::Accumulator {
         &self.state.log
+    }
+
+    /// The sales index after [`Self::log`].
+    pub fn sales(&self) -> &SalesIndex {
+        &self.verified_sales.index
+    }
+
+    /// Returns the ids of the applied sales whose signed requests the statement holds.
+    pub fn list_proven_sales(&self) -> BTreeSet<SaleId> {
+        self.verified_sales.list_proven_ids()
     }
 
     /// Returns the time of the last complete block, or of genesis.
@@ -318,7 +360,11 @@ impl VerifiedStatement {
     /// The snapshot only asserts the archive's net transfers. With every account present they can be recomputed.
     fn check_conservation(&self) -> Result<(), AuditError> {
         let accounts = self.list_accounts();
-        if self.get_missing_account_count() == 0 { check_conservation(accounts, 0) } else { check_uniqueness(accounts) }
+        if self.get_missing_account_count() == 0 {
+            check_conservation(accounts, self.sales().get_net_total())
+        } else {
+            check_uniqueness(accounts)
+        }
     }
 }
 

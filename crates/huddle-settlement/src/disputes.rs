@@ -61,10 +61,16 @@ pub(crate) fn examine_draws(
         let draws = Vec::from_iter(
             draws.iter().copied().filter(|draw| claims[&(draw.group, draw.account_key, ticket.key)] > 0),
         );
+        // Each sale request is a holding of its own, and measuring the excess takes quadratic time.
+        let is_honest = draws.is_sorted_by(|left, right| left.range.end <= right.range.start)
+            && claims.values().map(|claim| claim.max(&0)).sum::<i128>() <= value;
         let mut totals: BTreeMap<Claimant, Finding> = BTreeMap::new();
         for (&(group, account_key, _), &valid) in &claims {
             // A holder spends value twice by signing an offset again, or by signing more offsets than came back.
             let measure_excess = |is_counted: &dyn Fn(&GroupId) -> bool| {
+                if is_honest {
+                    return valid.min(0);
+                }
                 let own_draws = draws.iter().filter(|draw| (draw.group, draw.account_key) == (group, account_key));
                 let measure_overlap = |draw: &GroupDraw| {
                     let others = draws.iter().filter(|other| draw.conflicts_with(other) && is_counted(&other.group));

@@ -65,6 +65,8 @@ fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
         Proof::Statement(statement) => Ok(vec![*statement]),
         Proof::Receipt(receipt) => Ok(vec![receipt.into_statement().ok_or(FileError::NoBalances)?]),
         Proof::HistoryConflict(conflict) => Ok(conflict.statements.into()),
+        Proof::SaleReceipt(receipt) => Ok(vec![receipt.into_statement()]),
+        Proof::SaleConflict(conflict) => Ok(conflict.into_statements().into()),
         _ => Err(FileError::NotStatement),
     }
 }

@@ -102,6 +102,15 @@ impl GroupSettlement {
         [payment.payer, payment.payee].map(|id| &self.accounts[self.accounts.partition_point(|each| each.account < id)])
     }
 
+    /// Reports `amount` as charged back. The takings and `drawn` lack it already.
+    pub(crate) fn add_sale_charge_back(&mut self, amount: Amount) {
+        self.charged_back += i128::from(amount);
+        self.accounts
+            .iter_mut()
+            .filter(|each| each.account == AccountId(0))
+            .for_each(|each| each.charged_back += amount);
+    }
+
     /// Settles `statement`, except for the disputed value.
     pub(crate) fn compute_payouts(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> GroupPayouts {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::{DrawIndex, VerifiedStatement};
+use huddle_ledger::{DrawIndex, FIRST_SALE_ACCOUNT, VerifiedStatement};
 use huddle_types::{
     AccountId, Amount, Currency, DirectVerifier, DoubleDrawProof, EntryRecord, GroupDraw, Name, Operation, PublicKey,
     Ticket,
@@ -152,6 +152,13 @@ impl IssuerBooks {
             {
                 self.signed_draws.add_draw(&draw.ticket, GroupDraw { group: *group, account_key, range: draw.range });
             }
+        }
+    }
+
+    /// Adds the draws of the sale requests in the selected `statement` of a stall, whether or not that is paid.
+    pub fn add_sale_draws(&mut self, statement: &VerifiedStatement) {
+        for account in statement.list_accounts().into_iter().filter(|account| account.id >= FIRST_SALE_ACCOUNT) {
+            self.signed_draws.add_account(statement.group(), account);
         }
     }
 

@@ -18,8 +18,8 @@ mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_ledger::VerifiedStatement;
-use huddle_types::{Fingerprint, GroupId, PublicKey, Ticket, TimestampMs};
+use huddle_ledger::{FIRST_SALE_ACCOUNT, VerifiedStatement};
+use huddle_types::{Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TimestampMs};
 use serde::Serialize;
 
 use crate::coverage::Coverage;
@@ -91,6 +91,8 @@ pub struct Settlement {
 struct TicketFingerprints {
     /// The tickets that each group's missing accounts used.
     missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+    /// The tickets and top-ups that paid each stall's sales whose requests are missing.
+    missing_sources: BTreeMap<GroupId, BTreeSet<SourceFingerprint>>,
     /// The tickets that each accepted stall has blocked.
     blocks: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
 }
@@ -124,16 +126,19 @@ fn settle_groups(
     coverage.report_stalls(&copies_by_group, &mut settlement);
     coverage.report_vendors(&copies_by_group, &mut settlement);
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls(&settlement.vendor_statements);
-    let mut selected = Vec::new();
+    let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
     for (group, copies) in copies_by_group {
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
         let name = selection.statement.genesis().name.clone();
+        books.add_sale_draws(&selection.statement);
+        sale_charge_backs.insert(group, selection.unpaid_sales.charged_back);
         // What an unregistered group gave back is not reserved either.
         if selection.is_payable() {
             books.ceilings.add_statement(&selection.statement, None);
         }
         if terms.issuer == Some(selection.statement.genesis().issuer) {
             fingerprints.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
+            fingerprints.missing_sources.insert(group, std::mem::take(&mut selection.unpaid_sales.missing_sources));
             if stalls.is_accepted(&group, terms) {
                 fingerprints.blocks.insert(group, selection.statement.get_blocked_tickets().clone());
                 settlement.stale_sources.extend(selection.stale_since_ms.map(|known_until_ms| StaleSource {
@@ -162,7 +167,9 @@ fn settle_groups(
     }
     for (claimant, mut payouts) in payouts_by_claimant {
         withholding::withhold_disputed(&mut payouts, findings.disputed.get(&claimant).copied().unwrap_or(0));
-        for (group, withheld) in payouts.into_iter().map(withholding::GroupPayouts::into_settlement) {
+        for (mut group, withheld) in payouts.into_iter().map(withholding::GroupPayouts::into_settlement) {
+            group.accounts.retain(|account| account.account < FIRST_SALE_ACCOUNT);
+            group.add_sale_charge_back(sale_charge_backs[&group.group]);
             settlement.groups.push(group);
             settlement.withheld_groups.extend(withheld);
         }

@@ -1,7 +1,7 @@
 //! What is left of one ticket, for its replacement.
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{Amount, Fingerprint, GroupId, Name, Ticket};
+use huddle_types::{Amount, Fingerprint, GroupId, Name, PaymentSource, Ticket};
 
 use crate::{StaleSource, Terms, WithholdingReason, settle_groups};
 
@@ -19,6 +19,9 @@ pub enum MissingEvidence {
     /// An account used the ticket in this group, and no statement holds its last state.
     #[error("no record of the archived account that used the ticket at stall {0}; add a statement from its till")]
     Account(GroupId),
+    /// The ticket paid at this stall, and no file holds that sale's signed request.
+    #[error("no signed request of a sale that the ticket paid at stall {0}; add a statement from its till")]
+    Sale(GroupId),
 }
 
 /// The value of a ticket that is not drawn in a settled group.
@@ -49,6 +52,11 @@ pub fn compute_remainder(
     for (group, credentials) in &fingerprints.missing_credentials {
         if credentials.contains(&Fingerprint::compute(group, &ticket.key.0)) {
             return Err(MissingEvidence::Account(*group));
+        }
+    }
+    for (group, sources) in &fingerprints.missing_sources {
+        if sources.contains(&PaymentSource::Ticket(ticket.key).compute_fingerprint(group)) {
+            return Err(MissingEvidence::Sale(*group));
         }
     }
     if let Some(vendor) = settlement.missing_vendors.first() {

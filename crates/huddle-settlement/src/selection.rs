@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use huddle_ledger::{HistoryConflict, VerifiedStatement};
+use huddle_ledger::{HistoryConflict, SaleBook, SaleConflict, UnpaidSales, VerifiedStatement};
 use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, TimestampMs, codec};
 use serde::{Serialize, Serializer};
 
@@ -39,6 +39,16 @@ pub enum WithholdingReason {
         "{0} archived accounts are missing, so their balances, their payments that no file shows and all debts between members are not settled; add a statement from a device that holds the whole log"
     )]
     MissingAccounts(usize),
+    /// No file holds the signed request of this many sales. They are not paid.
+    #[error(
+        "the signed requests of {0} sales are missing, so they are not settled; add a statement from a device that holds the whole log"
+    )]
+    MissingSales(usize),
+    /// A receipt contradicts another, or a statement.
+    #[error(
+        "its voters signed contradicting results of a purchase; it is settled by the receipt that its customer handed in, or else by the statement"
+    )]
+    SaleConflict(#[serde(serialize_with = "omit_proof")] Box<SaleConflict>),
     /// The copies together show that the certified state of one breaks a rule about money. The others are settled.
     #[error("a statement is left out, because {0}")]
     FailedAudit(String),
@@ -66,7 +76,7 @@ impl WithholdingReason {
 }
 
 /// The proof holds two whole statements, and is written to a file of its own.
-fn omit_proof<S: Serializer>(_: &HistoryConflict, serializer: S) -> Result<S::Ok, S::Error> {
+fn omit_proof<P, S: Serializer>(_: &P, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_unit()
 }
 
@@ -80,6 +90,8 @@ pub(crate) struct Selection {
     pub missing_credentials: BTreeSet<Fingerprint>,
     /// The earliest time at which a history ends whose last copy is not final.
     pub stale_since_ms: Option<TimestampMs>,
+    /// The sale requests that `statement` does not pay.
+    pub unpaid_sales: UnpaidSales,
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -95,7 +107,8 @@ fn pop_latest(copies: &mut Vec<VerifiedStatement>, reasons: &mut Vec<Withholding
 /// Returns whether the founder alone closed the history of `copy`, and each other member of it signed one of `copies` that
 /// contradicts it. Only the founder, whose key has then signed two histories, can have a claim in it.
 fn is_disowned(copy: &VerifiedStatement, copies: &[VerifiedStatement]) -> bool {
-    if !copy.is_closed_without_other_voters() || copy.get_missing_account_count() > 0 {
+    if !copy.is_closed_without_other_voters() || copy.sales().head().length > 0 || copy.get_missing_account_count() > 0
+    {
         return false;
     }
     let mut signers = BTreeSet::new();
@@ -121,13 +134,24 @@ impl Selection {
                 codec::encode(&(copy.log(), copy.certificate(), copy.uncertified_records(), copy.get_exporter(), ids));
             (copy.log().length(), copy.get_time_ms(), copy.uncertified_records().len(), tie_breaker)
         });
-        let mut reasons = Vec::new();
+        let mut sales = SaleBook::new(&copies);
+        let mut selection = Self::merge_accounts(copies, terms, is_final);
+        selection.unpaid_sales = sales.add_accounts(&mut selection.statement);
+        let missing_count = selection.unpaid_sales.missing_count;
+        selection.reasons.extend((missing_count > 0).then_some(WithholdingReason::MissingSales(missing_count)));
+        selection.reasons.extend(sales.take_conflict().map(Box::new).map(WithholdingReason::SaleConflict));
+        selection
+    }
+
+    /// Merges the accounts of the sorted `copies`.
+    fn merge_accounts(mut copies: Vec<VerifiedStatement>, terms: &Terms, is_final: FinalityTest) -> Self {
+        let (mut reasons, unpaid_sales) = (Vec::new(), UnpaidSales::default());
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
             let stale_since_ms = find_stale_time(std::slice::from_ref(&latest), is_final);
             let statement = latest.add_earlier_accounts(&copies);
-            return Self { statement, reasons, missing_credentials, stale_since_ms };
+            return Self { statement, reasons, missing_credentials, stale_since_ms, unpaid_sales };
         };
         copies.push(latest.clone());
         // Debts between members have no signed total that could be shared out.
@@ -146,13 +170,22 @@ impl Selection {
         };
         reasons.push(reason);
         let missing_credentials = report_missing_accounts(&heads, &mut reasons);
-        Self { statement, reasons, missing_credentials, stale_since_ms: find_stale_time(&heads, is_final) }
+        Self {
+            statement,
+            reasons,
+            missing_credentials,
+            stale_since_ms: find_stale_time(&heads, is_final),
+            unpaid_sales,
+        }
     }
 
     /// Merges the conflicting `copies` without those for which [`is_disowned`] holds, if one history remains.
     fn merge_without_founder(copies: &[VerifiedStatement], terms: &Terms, is_final: FinalityTest) -> Option<Self> {
         let others = Vec::from_iter(copies.iter().filter(|copy| !is_disowned(copy, copies)).cloned());
-        (1..copies.len()).contains(&others.len()).then(|| Self::new(others, terms, is_final)).filter(Self::is_payable)
+        (1..copies.len())
+            .contains(&others.len())
+            .then(|| Self::merge_accounts(others, terms, is_final))
+            .filter(Self::is_payable)
     }
 
     /// Withholds the group if it drew from tickets.

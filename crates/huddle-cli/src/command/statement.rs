@@ -57,7 +57,7 @@ impl StatementCommand {
     }
 }
 
-/// Returns whether `new` continues the history of `old`, and has all of its accounts and known stalls.
+/// Returns whether `new` continues the history of `old`, and has all of its accounts, sale requests and known stalls.
 fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
     let collect_account_ids =
         |statement: &VerifiedStatement| BTreeSet::from_iter(statement.list_accounts().iter().map(|account| account.id));
@@ -65,6 +65,7 @@ fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
         && (new.is_closed(), new.log().length()) >= (old.is_closed(), old.log().length())
         && HistoryConflict::find(new, std::slice::from_ref(old)).is_none()
         && collect_account_ids(new).is_superset(&collect_account_ids(old))
+        && new.list_proven_sales().is_superset(&old.list_proven_sales())
         && old.get_known_stalls().is_none_or(|old| {
             new.get_known_stalls().is_some_and(|new| old.stalls.iter().all(|stall| new.stalls.contains(stall)))
         })
@@ -78,6 +79,11 @@ fn covers_proof(new: &VerifiedProof, old: &VerifiedProof) -> bool {
             let is_covered = |old| new.statement.as_ref().is_some_and(|new| covers_statement(new, old));
             (&new.genesis, new.position, &new.record) == (&old.genesis, old.position, &old.record)
                 && old.statement.as_ref().is_none_or(is_covered)
+        }
+        (Proof::SaleReceipt(new), Proof::SaleReceipt(old)) => {
+            (new.group, new.id) == (old.group, old.id)
+                && new.result.implies(&old.result)
+                && new.is_endorsed >= old.is_endorsed
         }
         _ => false,
     }
@@ -119,7 +125,7 @@ fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
     check_replaceable(path, |old| {
         let Ok(new) = verify_proof_file(content.as_bytes(), None, &DirectVerifier) else { return false };
         needs_copy = !covers_proof(&new, old);
-        !needs_copy || matches!((&new, old), (Proof::Receipt(_), Proof::Receipt(_)))
+        !needs_copy || [&new, old].iter().all(|proof| matches!(proof, Proof::Receipt(_) | Proof::SaleReceipt(_)))
     })?;
     let mut copy_path = None;
     if needs_copy {
@@ -181,8 +187,11 @@ pub struct ReceiptCommand {
 
 /// Returns the receipt `file` without its statement, or `None` if no checkpoint covers its record.
 fn remove_statement(file: &str) -> Result<Option<String>> {
-    let Ok(Proof::Receipt(receipt)) = verify_proof_file(file.as_bytes(), None, &DirectVerifier) else {
-        return Ok(None);
+    let receipt = match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
+        Ok(Proof::Receipt(receipt)) => receipt,
+        // It shows no other customer and no balance.
+        Ok(Proof::SaleReceipt(_)) => return Ok(Some(file.to_owned())),
+        _ => return Ok(None),
     };
     if receipt.shows_whole_account() {
         let message = "a group before version 4 proves an archived party only by its whole account, with its balance and tickets; omit --parties-only";

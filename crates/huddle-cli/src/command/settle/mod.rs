@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result};
 use huddle_ledger::Proof;
 use huddle_settlement::{
-    GroupSettlement, IncompleteReason, IssuerSettlement, Settlement, Terms, TicketHold, Vendor, read_statements, settle,
+    GroupSettlement, IncompleteReason, IssuerSettlement, Settlement, Terms, TicketHold, Vendor, WithholdingReason,
+    read_statements, settle,
 };
 use huddle_types::{BearerTicket, GroupId, PublicKey, TimestampMs, VendorIdentity, parse_ticket_text};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -207,6 +208,10 @@ impl Report {
             write_proof(&proof_directory, &get_proof_file_name(proof), &Proof::DoubleDraw(proof.clone()))?;
         }
         for withheld in &self.settlement.withheld_groups {
+            if let WithholdingReason::SaleConflict(conflict) = &withheld.reason {
+                let file_name = format!("conflicting-results-{}.json", withheld.group);
+                write_proof(&proof_directory, &file_name, &Proof::SaleConflict(conflict.clone()))?;
+            }
             if let Some(conflict) = withheld.reason.get_conflict() {
                 write_proof(
                     &proof_directory,

@@ -16,7 +16,8 @@ use crate::tables::CERTIFICATE_CONFLICT;
 
 /// The text of the proof file. It is `None` if a version-2 node installed the checkpoint, which stored no evidence.
 const CONFLICT_PROOF: Table<(), Option<String>> = Table::new("engine.conflict_proof");
-/// The JSON of each statement that an installed checkpoint replaced, by the length of its log.
+/// The JSON of each statement that an installed checkpoint replaced, by the length of its log. It omits the sales
+/// index, which every installed checkpoint extends.
 const REPLACED_STATEMENTS: Table<Position, String> = Table::new("engine.replaced_statements");
 
 impl Engine {
@@ -59,18 +60,18 @@ impl Engine {
         let shared_count = (std::iter::once(ledger.genesis().get_initial_roster()).chain(next_rosters))
             .position(|roster| chain.first().is_some_and(|first| first.is_endorsed_by(&roster)));
         let chain = [&own_chain[..shared_count.unwrap_or(0)], chain].concat();
-        let other = self.build_certified_statement(Some(certified), chain)?;
-        self.record_history_conflict(
-            contradiction,
-            Some(HistoryConflict { statements: [own, other], subtrees: None }),
-        )?;
+        let other = self.build_certified_statement(Some(certified), chain)?.with_sales_index(ledger.sales());
+        let statements = [own.with_sales_index(self.ledger.sales()), other];
+        self.record_history_conflict(contradiction, Some(HistoryConflict { statements, subtrees: None }))?;
         Ok(true)
     }
 
     /// Stores `own`, and deletes the earlier statements whose logs it is proven to extend.
     fn save_replaced_statement(&mut self, own: &Statement) -> StoreResult<()> {
         let (own_length, mut start) = (self.ledger.log().length(), 0);
-        while let Some((length, _)) = self.find_replaced_statement(start)? {
+        while let Some((length, _)) =
+            self.store.read_rows(&REPLACED_STATEMENTS, start.., Direction::Ascending, 1)?.pop()
+        {
             let gap = self.store.get_log_gaps().iter().find(|gap| gap.start == length);
             if self.store.read_subtrees(gap.cloned().unwrap_or_default())?.is_some() {
                 self.store.delete_row(&REPLACED_STATEMENTS, &length);
@@ -85,7 +86,8 @@ impl Engine {
     /// Returns the first stored statement with a log of at least `min_length` records, and that log's length.
     pub(in crate::engine) fn find_replaced_statement(&self, min_length: u64) -> StoreResult<Option<(u64, Statement)>> {
         let row = self.store.read_rows(&REPLACED_STATEMENTS, min_length.., Direction::Ascending, 1)?.pop();
-        let parsed = row.map(|(length, json)| serde_json::from_str(&json).map(|statement| (length, statement)));
+        let complete = |statement: Statement| statement.with_sales_index(self.ledger.sales());
+        let parsed = row.map(|(length, json)| serde_json::from_str(&json).map(|each| (length, complete(each))));
         parsed.transpose().map_err(|error| StoreError::Corrupt(error.to_string()))
     }
 
@@ -108,7 +110,7 @@ impl Engine {
             None => {
                 let latest =
                     self.build_certified_statement(self.store.get_certified_state(), self.read_own_chain()?)?;
-                (self.get_certified_length(), latest)
+                (self.get_certified_length(), latest.with_sales_index(self.ledger.sales()))
             }
         };
         let statements = [own, other];
