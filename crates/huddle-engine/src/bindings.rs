@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::{DirectVerifier, ForkProof, GroupId, Hash, PublicKey, TopUp};
+use huddle_types::{CarriedEntry, DirectVerifier, ForkProof, GroupId, Hash, PublicKey, TopUp};
 
 use crate::{Error, ErrorClass, SubmissionId};
 
@@ -67,6 +67,12 @@ uniffi::custom_type!(ForkProof, String, {
         Proof::Fork(proof) => Ok(*proof),
         _ => Err(HuddleError::new("invalid_proof", ErrorClass::InvalidInput, "expected a fork proof").into()),
     },
+});
+
+uniffi::custom_type!(CarriedEntry, String, {
+    remote,
+    lower: |entry| serde_json::to_string(&entry).expect("it has no map"),
+    try_lift: |json| Ok(serde_json::from_str(&json).map_err(|error| HuddleError::from(Error::for_parameter("entry")(error)))?),
 });
 
 type MetricValues = BTreeMap<String, u64>;

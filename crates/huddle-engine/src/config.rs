@@ -119,6 +119,18 @@ impl NewGroup {
         Ok(Self { genesis, ..group })
     }
 
+    /// Like [`Self::new`], for a group that continues `previous`. It has the same name, currency and credit limit, and its
+    /// founder is its issuer.
+    pub fn new_continuation(config: &Config, previous: &Genesis, founder_name: &str) -> Result<Self> {
+        let settings = GroupSettings { founder_name: founder_name.to_owned(), issuer: None, ..previous.into() };
+        let group = Self::new(config, GroupSettings { name: GroupSettings::default().name, ..settings })?;
+        let salt = previous.compute_continuation_salt();
+        let salt =
+            salt.ok_or_else(|| Error::for_parameter("group_id")("it is the 255th continuation; create a new group"))?;
+        let (name, currency) = (previous.name.clone(), previous.currency.clone());
+        Ok(Self { genesis: Genesis { salt, name, currency, ..group.genesis }, ..group })
+    }
+
     /// Returns the id that the group will have.
     pub fn get_group_id(&self) -> GroupId {
         self.genesis.compute_group_id()

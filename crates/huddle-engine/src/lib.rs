@@ -8,6 +8,7 @@ pub mod bindings;
 mod carry;
 mod clock;
 mod config;
+mod debts;
 mod engine;
 mod error;
 mod failure_store;
@@ -15,6 +16,7 @@ mod late_sales;
 mod log_replication;
 pub mod message;
 mod outbox;
+mod pending_pool;
 mod presence;
 mod request;
 mod signer;
@@ -26,10 +28,11 @@ mod till;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};
+pub use debts::DebtReport;
 pub use engine::{Barrier, Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
 pub use failure_store::FailureStore;
-pub use request::{Participant, Request, SubmissionId};
+pub use request::{Guest, Participant, Request, SubmissionId};
 pub use ticket_store::{HeldTicket, TicketStore, TicketUsage};
 pub use view::*;
 

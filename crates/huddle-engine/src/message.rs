@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::replication::{
     ChainMissing, Confirmation, GapQuery, GapReply, HandoverQuery, ReplicationMessage, Salt, Signed, SignedContent,
 };
+pub use crate::pending_pool::PendingMessage;
 pub use crate::signer::Claim;
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, UserConfirmation, VoterState};
 pub use crate::stall_clock::{ClockQuery, ClockReply};
@@ -62,6 +63,8 @@ pub enum Message {
         /// Its signature over the group id, the query's salt and `log_length`.
         signature: Signature,
     },
+    /// Part of the exchange of signed entries while the group has no quorum.
+    Pending(PendingMessage),
 }
 
 /// How far a node's ledger is. A greater value is further ahead.

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use huddle_types::{PublicKey, TopUp};
+use huddle_types::{CarriedEntry, PublicKey, TopUp};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -107,11 +107,12 @@ pub enum Request {
         #[serde(default)]
         reference: String,
     },
-    /// Divides an expense that this account paid into shares that sum to it exactly, and asks for the others' shares.
+    /// Divides an expense that this account paid into shares that sum to it exactly. The others' shares count
+    /// toward who owes whom until they are paid, declined or withdrawn. A customer's split is only a request.
     Split {
         /// The expense. Leftover minor units go to the largest remainders, and on a tie to the earlier participant.
         total: u64,
-        /// Up to 128 accounts. This account bears a share only if it is listed.
+        /// Up to 128 accounts, which may have left. This account bears a share only if it is listed.
         participants: Vec<Participant>,
         /// Short text that every member can read; may be empty.
         #[serde(default)]
@@ -168,6 +169,25 @@ pub enum Request {
         #[serde(default)]
         reference: String,
     },
+    /// A `Split` that includes people without an account.
+    SplitWithGuests {
+        /// The expense. Leftover minor units go to the largest remainders, and on a tie to accounts before guests.
+        total: u64,
+        /// This account bears a share only if it is listed.
+        participants: Vec<Participant>,
+        /// Each counts as 8 toward the limit of 128 accounts.
+        guests: Vec<Guest>,
+        /// Short text that every member can read; may be empty.
+        #[serde(default)]
+        reference: String,
+    },
+    /// Enters a pending entry of an earlier group again, or cancels this account's part of an expense that has no position
+    /// in this group. The node builds these requests.
+    Carry {
+        /// The entry, as the node built it.
+        #[cfg_attr(feature = "openapi", schema(value_type = Object))]
+        entry: CarriedEntry,
+    },
 }
 
 impl Request {
@@ -184,7 +204,9 @@ impl Request {
             | Self::Deposit { account: key, .. }
             | Self::AppointHost { account: key }
             | Self::RequestPayment { payer: key, .. } => vec![*key],
-            Self::Split { participants, .. } => participants.iter().map(|participant| participant.account).collect(),
+            Self::Split { participants, .. } | Self::SplitWithGuests { participants, .. } => {
+                participants.iter().map(|participant| participant.account).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -207,6 +229,19 @@ pub struct Participant {
     /// The account's key.
     #[cfg_attr(feature = "openapi", schema(value_type = String))]
     pub account: PublicKey,
+    /// The relative size of its share. Defaults to 1.
+    #[serde(default = "get_default_weight")]
+    pub weight: u32,
+}
+
+/// One person without an account in a [`Request::SplitWithGuests`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+#[serde(deny_unknown_fields)]
+pub struct Guest {
+    /// Names that differ only in case or spacing are one guest, in all expenses.
+    pub name: String,
     /// The relative size of its share. Defaults to 1.
     #[serde(default = "get_default_weight")]
     pub weight: u32,

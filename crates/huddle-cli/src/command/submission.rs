@@ -385,7 +385,9 @@ fn describe_request(
         Request::RequestPayment { payer, amount, .. } => {
             format!("ask {} for {}", format_key(payer), format_amount(amount))
         }
-        Request::Split { total, .. } | Request::SplitAmongAll { total, .. } => {
+        Request::Split { total, .. }
+        | Request::SplitAmongAll { total, .. }
+        | Request::SplitWithGuests { total, .. } => {
             format!("split {}", format_amount(total))
         }
         Request::PayRequest { position, .. } => {
@@ -396,6 +398,8 @@ fn describe_request(
         }
         Request::CancelRequest { position } => format!("cancel the request at position {position}"),
         Request::Refund { position, .. } => format!("refund the payment at position {position}"),
+        Request::Carry { entry } if entry.action == huddle_types::CarriedAction::Cancel => "cancel an expense".into(),
+        Request::Carry { entry } => format!("enter a pending entry of group {:.8} again", entry.origin.group),
         Request::TopUp { .. } => "redeem a top-up".into(),
         Request::Dissolve {} => "dissolve the group".into(),
     }

@@ -34,7 +34,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::Leave => EntryKind::Leave,
             Operation::AppointHost(_) => EntryKind::AppointHost,
             Operation::Request(_) | Operation::Split(_) | Operation::Expense(_) => EntryKind::Request,
-            Operation::Carried(_) => EntryKind::Request,
+            Operation::Carried(_) => EntryKind::Carried,
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
             Operation::Dissolve | Operation::VoteToDissolve => EntryKind::Dissolve,
             Operation::Barrier { .. } => EntryKind::Barrier,
@@ -189,6 +189,10 @@ impl Engine {
             Operation::Deposit(deposit) => (self.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
             Operation::SaleRefund(refund) => (None, Some(refund.amount), refund.memo.as_str()),
             Operation::AppointHost(host) => (Some(*host), None, ""),
+            Operation::Carried(entry) => {
+                let (amount, memo) = crate::debts::describe_carried_entry(entry);
+                (None, amount, memo)
+            }
             _ => operation
                 .as_request()
                 .map_or((None, None, ""), |request| (None, Some(request.sum_shares()), request.memo.as_str())),

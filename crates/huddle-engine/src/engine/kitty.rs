@@ -1,10 +1,18 @@
-//! Payment requests, split expenses and refunds.
+//! Payment requests, split expenses and refunds, and their exchange while the group has no quorum.
 
-use huddle_ledger::{PrepareError, split_expense};
-use huddle_types::{AccountId, Amount, MAX_VOTERS, Memo, Operation, Position, Split};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use huddle_ledger::{PrepareError, build_expense, split_expense};
+use huddle_link::Recipient;
+use huddle_types::{AccountId, Amount, Item, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey};
 
 use super::Engine;
 use super::requests::Unprepared;
+use crate::carry::is_event_live;
+use crate::message::{Message, PendingMessage};
+use crate::pending_pool::QuorumState;
+use crate::presence::STALL_TIMEOUT;
 use crate::{Error, Participant, Result};
 
 impl Engine {
@@ -21,35 +29,51 @@ impl Engine {
             let reason = format!("the group has more than {MAX_VOTERS} members; list those who bear a share");
             return Err(Error::for_parameter("participants")(reason).into());
         }
-        self.build_split(total, &Vec::from_iter(members.into_iter().map(|id| (id, 1))), memo)
+        self.build_split(total, &Vec::from_iter(members.into_iter().map(|id| (id, 1))), &[], memo)
     }
 
     pub(super) fn prepare_split(
         &self,
         total: Amount,
         participants: &[Participant],
+        guests: &[(Name, u32)],
         memo: Memo,
     ) -> Result<Operation, Unprepared> {
-        let resolve_participant = |Participant { account, weight }: &Participant| {
-            Ok((
-                if *account == self.key {
-                    self.get_own_id()
-                } else {
-                    self.ledger.find_account_id(account).ok_or(Error::UnknownAccount(*account))?
-                },
-                *weight,
-            ))
-        };
+        let resolve_participant = |each: &Participant| Ok((self.find_participant_id(&each.account)?, each.weight));
         let participants = participants.iter().map(resolve_participant).collect::<Result<Vec<_>, Unprepared>>()?;
-        self.build_split(total, &participants, memo)
+        self.build_split(total, &participants, guests, memo)
     }
 
-    fn build_split(&self, total: Amount, weights: &[(AccountId, u32)], memo: Memo) -> Result<Operation, Unprepared> {
-        let request = split_expense(self.get_own_id(), total, weights, memo)?;
-        self.require_active_parties(if request.sum_shares() < total {
-            Operation::Split(Box::new(Split { request, total }))
+    pub(super) fn prepare_payment_request(
+        &self,
+        payer: &PublicKey,
+        amount: Amount,
+        memo: Memo,
+    ) -> Result<Operation, Unprepared> {
+        let request = split_expense(self.get_own_id(), amount, &[(self.find_participant_id(payer)?, 1)], memo)?;
+        self.require_active_parties(Operation::Request(Box::new(request)))
+    }
+
+    fn find_participant_id(&self, key: &PublicKey) -> Result<AccountId> {
+        if *key == self.key {
+            Ok(self.get_own_id())
         } else {
-            Operation::Request(Box::new(request))
+            self.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))
+        }
+    }
+
+    fn build_split(
+        &self,
+        total: Amount,
+        weights: &[(AccountId, u32)],
+        guests: &[(Name, u32)],
+        memo: Memo,
+    ) -> Result<Operation, Unprepared> {
+        let expense = build_expense(self.get_own_id(), total, weights, guests, memo)?;
+        // Any ticket holder can become a customer, so its word alone makes no debt.
+        self.require_active_parties(match self.is_customer() {
+            true => Operation::Split(Box::new(expense.split)),
+            false => Operation::Expense(Box::new(expense)),
         })
     }
 
@@ -89,5 +113,103 @@ impl Engine {
     fn may_lack_refundable_payment(&self, position: Position) -> bool {
         let (own, takings) = (self.get_own_id(), self.ledger.genesis().get_takings_account());
         position >= self.store.get_history_length() || self.ledger.is_host(own) && takings.is_some_and(|id| id != own)
+    }
+
+    fn can_hold_pending_entries(&self) -> bool {
+        self.has_ledger() && self.get_vendor_key().is_none() && !self.is_customer()
+    }
+
+    pub(super) fn handle_pending_message(&mut self, message: PendingMessage) {
+        if self.can_hold_pending_entries() {
+            self.pending_pool.prune_runs(&self.ledger);
+            self.pending_pool.handle_message(self.now, &self.ledger, &*self.verifier, &self.key, message);
+            self.save_pending_entries();
+        }
+    }
+
+    fn save_pending_entries(&mut self) {
+        if self.pending_pool.save_changes(&mut self.store) {
+            self.report.schedule_sync(self.now);
+            self.set_deadline(self.report.sync_at);
+        }
+    }
+
+    fn get_quorum_state(&self) -> QuorumState {
+        if self.progress.ordered_at.is_some_and(|time| self.now < time + STALL_TIMEOUT) {
+            QuorumState::Ordering
+        } else if self.progress.is_stalled(self.now)
+            && self.compute_quorum_shortfall(&self.list_missing_voters(self.now)) > 0
+        {
+            QuorumState::Missing
+        } else {
+            QuorumState::Unknown
+        }
+    }
+
+    /// Shares the pending entries with the neighbors, or has a quorum order them. No commit may be running.
+    pub(super) fn exchange_pending_entries(&mut self) {
+        let has_stalled_request = self.progress.is_stalled(self.now) && self.outbox.get_request_count() > 0;
+        if self.pending_pool.is_idle() && !has_stalled_request || !self.can_hold_pending_entries() {
+            return;
+        }
+        self.pending_pool.prune_runs(&self.ledger);
+        let quorum = self.get_quorum_state();
+        if quorum == QuorumState::Missing
+            && !self.outbox.has_changes()
+            && self.commits.error.is_none()
+            && let Some(account) = self.ledger.get_account(self.get_own_id())
+        {
+            self.pending_pool.add_own_entries(&self.ledger, &self.outbox, account, &self.secret_key);
+        }
+        self.save_pending_entries();
+        let member_count = self.link.count_members() as u32;
+        let copy_count = if self.link.is_broadcast() { 1 } else { member_count };
+        let channel = self.link.get_channel_estimate();
+        let group_bytes_per_s = (channel.bytes_per_s * channel.airtime_share).max(1.0);
+        let byte_interval = Duration::from_secs_f64(f64::from(member_count * copy_count) / group_bytes_per_s);
+        if let Some(message) = self.pending_pool.poll_message(self.now, &self.ledger, quorum, byte_interval) {
+            self.increment_counter("sent_pending_messages");
+            self.send_message(Recipient::Neighbors, &Message::Pending(message));
+        }
+        self.set_deadline(self.pending_pool.poll_timeout(quorum));
+        self.submit_pending_entries();
+    }
+
+    /// Puts the runs of absent members into this voter's events. The voters take turns, in another order for each account.
+    fn submit_pending_entries(&mut self) {
+        let roster = self.ledger.roster();
+        let can_order = self.is_current() && !self.progress.is_stalled(self.now);
+        let own_index = self.get_signing_voter().and_then(|voter| roster.find_index(voter)).filter(|_| can_order);
+        let mut pool = std::mem::take(&mut self.pending_pool);
+        let get_delay = own_index.map(|own_index| {
+            let engine = &*self;
+            let carried = BTreeSet::from_iter(self.iter_unordered_runs().map(|(account, _)| account));
+            move |account: AccountId| {
+                let rank = (own_index + account.0 as usize) % roster.voters.len();
+                (account != engine.get_own_id() && !carried.contains(&account))
+                    .then(|| engine.get_carrier_delay() * (2 + rank as u32))
+            }
+        });
+        let (items, deadline) = pool.poll_items(self.now, get_delay);
+        self.pending_pool = pool;
+        self.set_deadline(deadline);
+        for item in items {
+            self.increment_counter("submitted_pending_runs");
+            self.submit_item(item);
+            self.has_input = true;
+        }
+    }
+
+    /// Iterates over the runs of entries in the unordered events of the roster, each with its account. The signature of a
+    /// carried run is not verified.
+    pub(super) fn iter_unordered_runs(&self) -> impl Iterator<Item = (AccountId, &Item)> {
+        let events = self.consensus.iter_complete_events().filter(|event| is_event_live(&self.ledger, event.id()));
+        events.flat_map(move |event| {
+            event.body().payload.items.iter().filter_map(move |item| match item {
+                Item::Own(_) => Some((self.ledger.roster().find_voter(event.id().voter)?.account, item)),
+                Item::Carried(signed) => Some((self.ledger.find_account_id(&signed.key)?, item)),
+                _ => None,
+            })
+        })
     }
 }

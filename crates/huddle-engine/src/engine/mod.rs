@@ -61,6 +61,7 @@ use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState};
@@ -102,6 +103,7 @@ pub struct Engine {
     replication: LogReplication,
     late_sales: LateSales,
     till: Till,
+    pending_pool: PendingPool,
     progress: Progress,
     barriers: barrier::Barriers,
     certification: statements::Certification,
@@ -254,6 +256,7 @@ impl Engine {
         while let Some(event) = self.link.poll_event() {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
             self.end_initial_idle();
+            self.pending_pool.record_neighbor();
             self.retain_reported_statement();
             self.handle_link_event(event)?;
             self.handle_catch_up_outputs()?;
@@ -314,6 +317,7 @@ impl Engine {
         self.send_announcement();
         self.send_attestation_query();
         self.send_due_beacon();
+        self.exchange_pending_entries();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
@@ -367,6 +371,7 @@ impl Engine {
             Ok(Message::Attestation { key, log_length, signature }) => {
                 self.handle_attestation(key, log_length, &signature)
             }
+            Ok(Message::Pending(message)) => self.handle_pending_message(message),
             Ok(Message::Pong) => self.handle_pong(sender),
             Err(_) => self.increment_counter("malformed_messages"),
         }

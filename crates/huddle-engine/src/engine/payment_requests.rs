@@ -1,13 +1,16 @@
-//! Describes payment requests and split expenses, with the state of each share.
+//! Describes payment requests and split expenses, with the state of each share, and who owes whom.
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::OpenRequest;
+use huddle_ledger::{GroupDebts, OpenRequest, ProvisionalLedger, affects_debts};
 use huddle_store::Direction;
-use huddle_types::{AccountId, Amount, LogRecord, Operation, Position, Purpose, RecordBody, Share};
+use huddle_types::{
+    AccountId, Amount, Entries, EntryOrigin, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, Share,
+};
 
 use super::Engine;
-use crate::{Error, PaymentRequestView, Result, ShareState, ShareView};
+use crate::debts::build_carried_entry;
+use crate::{DebtReport, Error, ExpenseShareView, PartyLabel, PaymentRequestView, Result, ShareState, ShareView};
 
 const PAGE_LENGTH: usize = 1024;
 /// Bounds the time for which one call searches the log for the answers of other accounts.
@@ -47,12 +50,22 @@ impl Engine {
 
     pub(super) fn describe_open_request(&self, position: Position, open: &OpenRequest) -> Result<PaymentRequestView> {
         let record = self.store.get_record(position)?;
+        let expense = record.as_ref().and_then(LogRecord::as_entry).and_then(|entry| match &entry.operation {
+            Operation::Expense(expense) => Some(expense),
+            _ => None,
+        });
+        let guest_shares = expense.iter().flat_map(|expense| &expense.guest_shares).map(|share| ExpenseShareView {
+            debtor: PartyLabel { key: None, name: share.name.to_string() },
+            amount: share.amount,
+        });
         Ok(PaymentRequestView {
+            is_expense: expense.is_some() || self.ledger.is_open_expense(position),
+            guest_shares: guest_shares.collect(),
             position,
             payee: self.get_account_label(open.payee)?,
             reference: open.request.memo.to_string(),
             total: record.as_ref().and_then(|record| record.as_entry()?.operation.get_request_total()),
-            unix_time_ms: record.map(|record| record.get_time_ms(self.ledger.genesis())),
+            unix_time_ms: record.as_ref().map(|record| record.get_time_ms(self.ledger.genesis())),
             shares: self.describe_shares(&open.request.shares, |_| ShareState::Unpaid)?,
         })
     }
@@ -122,6 +135,84 @@ impl Engine {
             }
         }
         Ok(states)
+    }
+
+    /// Returns this group's part of who owes whom: its ledger, followed by every pending entry that this node holds. The
+    /// report also says whether each of this group's `origins`, which has at least the given position, is applied.
+    pub fn build_debt_report(&self, origins: &[(EntryOrigin, Position)]) -> Result<DebtReport> {
+        let ProvisionalLedger { ledger, entries } = self.execute_pending_entries();
+        let mut debts = GroupDebts::from_ledger(&ledger, &self.store.list_archived_accounts()?);
+        debts.origin_results = self.find_origin_results(origins, &entries)?;
+        let is_own = |entry: &&EntryRecord| entry.account == self.get_own_id() && entry.rejection.is_none();
+        let own_pending_entries =
+            entries.iter().filter(is_own).filter_map(|entry| build_carried_entry(&self.ledger, entry)).collect();
+        let withheld = self.store.read_log(self.report.head.length, Direction::Ascending, PAGE_LENGTH)?;
+        let withheld = withheld.iter().filter_map(|(_, record)| record.as_entry());
+        let mut provisional_entries = Vec::new();
+        for entry in withheld.filter(|entry| affects_debts(&entry.operation)).chain(&entries) {
+            provisional_entries.extend(self.get_account_label(entry.account)?.key.map(|key| (key, entry.clone())));
+        }
+        Ok(DebtReport {
+            debts,
+            generation: self.ledger.genesis().get_lineage().generation,
+            is_current: self.get_balance().is_current
+                && self.ledger.log().length() <= self.report.head.length + PAGE_LENGTH as u64,
+            final_length: self.report.head.length,
+            provisional_entries,
+            own_pending_entries,
+        })
+    }
+
+    fn execute_pending_entries(&self) -> ProvisionalLedger {
+        let (own_id, account) = (self.get_own_id(), self.get_own_account());
+        let build_run = |first_nonce| self.outbox.build_entries(account, first_nonce, usize::MAX);
+        let own_runs: Vec<Entries> =
+            std::iter::successors(build_run(0), |run| build_run(run.get_nonces().end)).collect();
+        let unordered = self.iter_unordered_runs().filter(|(_, item)| self.ledger.can_carry(item));
+        let runs = (own_runs.iter().map(|run| (own_id, run)))
+            .chain(unordered.filter_map(|(account, item)| Some((account, item.get_entries()?))))
+            .chain(self.pending_pool.iter_runs());
+        let mut provisional = ProvisionalLedger::new(&self.ledger, runs);
+        for (index, client) in self.outbox.iter_unassigned() {
+            let tag = client.compute_tag();
+            // Another store of this key may have signed or executed the request.
+            let may_be_counted = self.depends_on_unknown_entries(&client.id, &client.request)
+                || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag));
+            if !may_be_counted
+                && self.find_refusal(index).is_none()
+                && let Ok(operation) = self.prepare_operation(&client.request)
+            {
+                provisional.execute_unsigned_entry(own_id, tag, operation);
+            }
+        }
+        provisional
+    }
+
+    /// Searches the log and then `pending` for `origins`. The result omits those that a gap of the log may hide.
+    fn find_origin_results(
+        &self,
+        origins: &[(EntryOrigin, Position)],
+        pending: &[EntryRecord],
+    ) -> Result<BTreeMap<EntryOrigin, bool>> {
+        let origins = Vec::from_iter(origins.iter().filter(|(origin, _)| origin.group == *self.ledger.group()));
+        let Some(mut cursor) = origins.iter().map(|&&(_, position)| position).min() else { return Ok(BTreeMap::new()) };
+        let by_entry =
+            origins.iter().map(|(origin, _)| ((self.ledger.find_account_id(&origin.author), origin.tag), *origin));
+        let (by_entry, mut results) = (BTreeMap::from_iter(by_entry), BTreeMap::new());
+        let mut record_entry = |entry: &EntryRecord| {
+            let origin = by_entry.get(&(Some(entry.account), entry.tag)).filter(|_| entry.rejection.is_none());
+            results.extend(origin.map(|&origin| (origin, true)));
+        };
+        pending.iter().for_each(&mut record_entry);
+        while let page @ [.., (last_position, _)] = &self.store.read_log(cursor, Direction::Ascending, PAGE_LENGTH)?[..]
+        {
+            page.iter().filter_map(|(_, record)| record.as_entry()).for_each(&mut record_entry);
+            cursor = last_position + 1;
+        }
+        if cursor >= self.ledger.log().length() {
+            origins.iter().for_each(|(origin, _)| _ = results.entry(*origin).or_insert(false));
+        }
+        Ok(results)
     }
 
     /// Returns the amount of this account's unpaid share of the request at `position`.

@@ -5,13 +5,13 @@ use std::borrow::Cow;
 use huddle_ledger::PrepareError;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, LogRecord, MAX_AMOUNT, MAX_VOTERS, Memo, Operation, Position, PublicKey, PurchaseTerms, Purpose,
-    Rejection, TopUp, Transfer, TransferDetails,
+    AccountId, Amount, LogRecord, MAX_AMOUNT, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, PurchaseTerms,
+    Purpose, Rejection, TopUp, Transfer, TransferDetails,
 };
 
 use super::Engine;
 use crate::outbox::Intent;
-use crate::{Error, Participant, Request, Result, SubmissionView};
+use crate::{Error, Guest, Request, Result, SubmissionView};
 
 /// Why a request has no operation yet.
 pub(super) enum Unprepared {
@@ -60,6 +60,11 @@ fn parse_memo(reference: &str) -> Result<Memo> {
     reference.parse().map_err(Error::for_parameter("reference"))
 }
 
+fn parse_guests(guests: &[Guest]) -> Result<Vec<(Name, u32)>> {
+    let parse_guest = |guest: &Guest| Name::parse_required(&guest.name).map(|name| (name, guest.weight));
+    guests.iter().map(parse_guest).collect::<Result<_, _>>().map_err(Error::for_parameter("guests"))
+}
+
 impl Engine {
     /// Returns what `request`, which has no nonce yet, takes from the account's balance if it is applied.
     pub(super) fn estimate_debit(&self, request: &Request) -> Amount {
@@ -105,7 +110,10 @@ impl Engine {
                 Err(Error::for_parameter("payee")(Rejection::SelfPayment))
             }
             // The shares would be paid to the device's own account, which is not the vendor's.
-            Request::RequestPayment { .. } | Request::Split { .. } | Request::SplitAmongAll { .. }
+            Request::RequestPayment { .. }
+            | Request::Split { .. }
+            | Request::SplitAmongAll { .. }
+            | Request::SplitWithGuests { .. }
                 if self.get_vendor_key().is_some()
                     && self.key != self.ledger.genesis().founder
                     && !self.is_customer() =>
@@ -115,9 +123,19 @@ impl Engine {
             Request::RequestPayment { payer, .. } if *payer == self.key => {
                 Err(Error::for_parameter("payer")(Rejection::SelfPayment))
             }
-            Request::Split { participants, .. } if participants.len() > MAX_VOTERS => {
+            Request::Split { participants, .. } | Request::SplitWithGuests { participants, .. }
+                if participants.len() > MAX_VOTERS =>
+            {
                 Err(Error::for_parameter("participants")(format!("expected at most {MAX_VOTERS}")))
             }
+            Request::SplitWithGuests { .. } | Request::Carry { .. } if self.is_customer() => {
+                Err(Error::PermissionDenied { role: "member" })
+            }
+            Request::SplitWithGuests { total, guests, reference, .. } => {
+                parse_guests(guests).and(parse_memo(reference)).and(check_amount(*total))
+            }
+            // A larger one would fit no event, and so would block the account's later entries.
+            Request::Carry { entry } => Ok(huddle_ledger::check_carried_size(entry).map_err(PrepareError::from)?),
             Request::Refund { amount, reference, .. } => parse_memo(reference).and(amount.map_or(Ok(()), check_amount)),
             Request::Transfer { amount, reference, .. }
             | Request::Purchase { amount, reference, .. }
@@ -188,11 +206,15 @@ impl Engine {
                 Operation::AppointHost(self.resolve_account(account)?)
             }
             Request::RequestPayment { payer, amount, reference } => {
-                self.prepare_split(*amount, &[Participant { account: *payer, weight: 1 }], parse_memo(reference)?)?
+                self.prepare_payment_request(payer, *amount, parse_memo(reference)?)?
             }
             Request::Split { total, participants, reference } => {
-                self.prepare_split(*total, participants, parse_memo(reference)?)?
+                self.prepare_split(*total, participants, &[], parse_memo(reference)?)?
             }
+            Request::SplitWithGuests { total, participants, guests, reference } => {
+                self.prepare_split(*total, participants, &parse_guests(guests)?, parse_memo(reference)?)?
+            }
+            Request::Carry { entry } => Operation::Carried(Box::new(entry.clone())),
             Request::SplitAmongAll { total, reference } => {
                 self.prepare_split_among_all(*total, parse_memo(reference)?)?
             }

@@ -18,6 +18,7 @@ use crate::clock::WallClock;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::outbox::Outbox;
+use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
@@ -187,6 +188,7 @@ impl Engine {
             replication: LogReplication::load(&store)?,
             late_sales: LateSales::load(&store)?,
             till: Till::new(&local.group_key, medium),
+            pending_pool: PendingPool::load(&store)?,
             dormancy: Default::default(),
             lifecycle: Default::default(),
             monitor: Default::default(),

@@ -3,13 +3,15 @@
 mod chain_wait;
 mod durable_prefix;
 
-use huddle_ledger::{Clearing, Payment, Proof, Receipt, Statement, Tail, merkle};
+use huddle_ledger::{Clearing, GroupDebts, Payment, Proof, Receipt, Statement, Tail, merkle};
 use huddle_store::{Direction, Result as StoreResult};
 use huddle_types::{AccountId, ArchivedAccount, Instant, Item, LogRecord, Position, RecordBody};
 
 use super::Engine;
 use crate::tables::VENDOR_SEED;
-use crate::{AccountBalance, AccountLabel, Error, PageQuery, PaymentView, Result, StatementView};
+use crate::{
+    AccountBalance, AccountLabel, DebtReport, DebtsView, Error, PageQuery, PaymentView, Result, StatementView,
+};
 
 #[derive(Default)]
 pub(super) struct Certification {
@@ -54,7 +56,10 @@ impl Engine {
 
     fn build_statement_view(&mut self) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
-        let mut statement = self.build_statement(&self.store.list_archived_accounts()?)?;
+        let archived_accounts = self.store.list_archived_accounts()?;
+        let mut statement = self.build_statement(&archived_accounts)?;
+        let has_debts = self.ledger.genesis().get_takings_account().is_none() || self.ledger.has_expenses();
+        let mut debts = has_debts.then(|| GroupDebts::from_ledger(&self.ledger, &archived_accounts));
         // Former staff that has returned as a customer signs too.
         if let Some(seed) = self.store.get_row(&VENDOR_SEED, &())? {
             let exported_at_ms = self.wall_clock.get_unix_time_ms(self.now);
@@ -97,6 +102,8 @@ impl Engine {
             unpaid_requests: (self.ledger.iter_open_requests())
                 .map(|(position, open)| self.describe_open_request(position, open))
                 .collect::<Result<_>>()?,
+            carried_entry_count: debts.as_mut().map_or(0, GroupDebts::remove_carried_entries) as u64,
+            debts: debts.map(|debts| DebtsView::sum_groups(&[DebtReport::from_final_state(debts, 0)], None)),
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
     }

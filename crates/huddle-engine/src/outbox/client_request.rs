@@ -1,10 +1,12 @@
 //! A client's request, its tag, and how clients see each of its states.
 
-use huddle_ledger::{Ledger, split_expense};
-use huddle_types::{AccountId, EntryRecord, EntryTag, Hash, Operation, PaymentRequest, Position, PublicKey, Rejection};
+use huddle_ledger::{Ledger, build_expense};
+use huddle_types::{
+    AccountId, EntryRecord, EntryTag, Hash, Name, Operation, PaymentRequest, Position, PublicKey, Rejection,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Participant, Request, SubmissionId, SubmissionState, SubmissionView};
+use crate::{Guest, Participant, Request, SubmissionId, SubmissionState, SubmissionView};
 
 /// What a client asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +24,9 @@ impl Request {
             | Self::Deposit { account: key, .. }
             | Self::AppointHost { account: key }
             | Self::RequestPayment { payer: key, .. } => *key = erased,
-            Self::Split { participants, .. } => participants.iter_mut().for_each(|each| each.account = erased),
+            Self::Split { participants, .. } | Self::SplitWithGuests { participants, .. } => {
+                participants.iter_mut().for_each(|each| each.account = erased)
+            }
             _ => {}
         }
         self
@@ -48,17 +52,17 @@ impl ClientRequest {
 
     /// Returns whether `operation`, an entry of `sender` with this request's tag, names the request's accounts.
     pub fn has_accounts_of(&self, operation: &Operation, sender: AccountId, ledger: &Ledger) -> bool {
-        let has_shares = |request: &PaymentRequest, total, participants: &[Participant]| {
+        let has_shares = |request: &PaymentRequest, total, participants: &[Participant], guests: &[Guest]| {
+            let guests = Vec::from_iter(
+                guests.iter().filter_map(|each| Some((Name::parse_required(&each.name).ok()?, each.weight))),
+            );
             let resolve = |each: &Participant| Some((ledger.find_account_id(&each.account)?, each.weight));
             participants.iter().map(resolve).collect::<Option<Vec<_>>>().is_some_and(|weights| {
-                split_expense(sender, total, &weights, request.memo.clone()).is_ok_and(|own| own == *request)
+                build_expense(sender, total, &weights, &guests, request.memo.clone())
+                    .is_ok_and(|own| own.split.request == *request)
             })
         };
-        let request = match operation {
-            Operation::Request(request) => Some(&**request),
-            Operation::Split(split) => Some(&split.request),
-            _ => None,
-        };
+        let request = operation.as_request();
         match (&self.request, operation) {
             (Request::Transfer { payee, .. } | Request::Purchase { payee, .. }, _) => {
                 operation.as_transfer().is_none_or(|transfer| ledger.find_account_id(payee) == Some(transfer.payee))
@@ -67,11 +71,13 @@ impl ClientRequest {
             (Request::AppointHost { account }, Operation::AppointHost(id)) => {
                 ledger.find_account_id(account) == Some(*id)
             }
-            (&Request::RequestPayment { payer, amount, .. }, _) => {
-                request.is_none_or(|request| has_shares(request, amount, &[Participant { account: payer, weight: 1 }]))
-            }
+            (&Request::RequestPayment { payer, amount, .. }, _) => request
+                .is_none_or(|request| has_shares(request, amount, &[Participant { account: payer, weight: 1 }], &[])),
             (Request::Split { total, participants, .. }, _) => {
-                request.is_none_or(|request| has_shares(request, *total, participants))
+                request.is_none_or(|request| has_shares(request, *total, participants, &[]))
+            }
+            (Request::SplitWithGuests { total, participants, guests, .. }, _) => {
+                request.is_none_or(|request| has_shares(request, *total, participants, guests))
             }
             _ => true,
         }

@@ -27,7 +27,7 @@ pub enum EntryKind {
     Expel,
     /// `account` makes `counterparty` a host.
     AppointHost,
-    /// `account` asks others to pay it `amount` in all.
+    /// `account` asks others to pay it `amount` in all, or records an expense of which other accounts owe `amount`.
     Request,
     /// `account` withdraws or declines a payment request.
     CancelRequest,
@@ -63,6 +63,9 @@ pub enum EntryKind {
     Barrier,
     /// `account` gives up a request without executing it. The entry is always rejected, and `reason` says why.
     Void,
+    /// `account` enters a pending entry of an earlier group again, or cancels its part of an expense there. It affects who
+    /// owes whom, and no balance.
+    Carried,
 }
 
 /// The result of a final entry.

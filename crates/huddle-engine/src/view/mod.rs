@@ -1,11 +1,13 @@
 //! Serializable answers to queries, shared by the embedding API, HTTP, bindings and simulator.
 
+mod debts;
 mod entry;
 mod money;
 mod purchase;
 mod stall;
 mod status;
 
+pub use debts::*;
 pub use entry::*;
 pub use money::*;
 pub use purchase::*;

@@ -77,6 +77,12 @@ pub struct PaymentRequestView {
     pub unix_time_ms: Option<u64>,
     /// In a list of requests, only the unpaid shares.
     pub shares: Vec<ShareView>,
+    /// Whether the unpaid shares count toward who owes whom. Those of a plain request do not.
+    #[serde(default)]
+    pub is_expense: bool,
+    /// The shares of an expense's guests. Empty until this node has fetched the request's entry.
+    #[serde(default)]
+    pub guest_shares: Vec<crate::ExpenseShareView>,
 }
 
 /// One debtor's part of a payment request.
@@ -133,6 +139,12 @@ pub struct StatementView {
     pub payments: Vec<PaymentView>,
     /// The requests with unpaid shares, oldest first. `balances` and `payments` do not include them.
     pub unpaid_requests: Vec<PaymentRequestView>,
+    /// Who owes whom in this group alone, with the open shares of expenses. Absent in a stall that has no expense.
+    #[serde(default)]
+    pub debts: Option<crate::DebtsView>,
+    /// Number of entries that were carried over from earlier groups. `debts` omits them, because their originals may count.
+    #[serde(default)]
+    pub carried_entry_count: u64,
     /// The text to save for `huddle verify` and `huddle settle`.
     pub file: String,
 }

@@ -152,6 +152,9 @@ pub struct Status {
     /// The node has withdrawn it, because a later store may have completed and reversed it. The next join or leave clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn_request: Option<MembershipRequest>,
+    /// Present if the group continues another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continuation: Option<crate::ContinuationView>,
     /// Number of this node's submissions that are pending and not withdrawn.
     pub pending_count: u32,
 }

@@ -1,5 +1,7 @@
 //! What each party sees of a split expense.
 
+mod sleeping_phones;
+
 use std::time::Duration;
 
 use huddle_engine::{EntryKind, PageQuery, Participant, Phase, Request, ShareState};

@@ -126,6 +126,7 @@ impl VisitReader<'_> {
         let pending_count = self.list_pending_submissions().len() as u32;
         let length = self.purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
         Status {
+            continuation: None,
             group_id: self.group_id,
             key: self.device_key.get_public_key(),
             settings: genesis.into(),

@@ -1,0 +1,310 @@
+//! Keeps members' signed entries while the group has no quorum, and exchanges them with any neighbor.
+//!
+//! Invariants:
+//! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries.
+//! - A held run has no effect until a voter's event orders it, exactly as if its author had sent it.
+//! - Only a node without a quorum starts an exchange, and a node whose group is ordering answers none.
+//!
+//! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
+//! replies with its own summary.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use huddle_ledger::{Ledger, affects_debts};
+use huddle_store::{Direction, Result as StoreResult, Store, Table};
+use huddle_types::{
+    Account, AccountId, Entries, Hash, Instant, Item, Nonce, Operation, Payload, PublicKey, SecretKey, SignedEntries,
+    Verifier, codec,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::{ChainHead, Outbox};
+use crate::presence::STALL_TIMEOUT;
+
+/// By account id and end nonce, both big-endian.
+const RUNS: Table<[u8; 12], (AccountId, SignedEntries)> = Table::new("engine.pending_runs");
+
+/// The most entries of one account beyond its final nonce.
+const MAX_ENTRY_COUNT: Nonce = 64;
+/// A run or a message grows to this size, which keeps it to one datagram on most links.
+const MAX_BATCH_BYTES: usize = 1000;
+/// A phone that wakes finds out about the missing quorum after this long, and so waits no longer for a summary.
+const SUMMARY_INTERVAL: Duration = STALL_TIMEOUT;
+/// Spreads the replies to one message, so that the first cancels the others.
+const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
+/// All neighbors together use at most the inverse of this as a part of the group's airtime.
+const AIRTIME_DIVISOR: u32 = 10;
+
+/// What the holders of pending entries tell each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PendingMessage {
+    /// For each member's account, the nonce after its last entry that the sender knows, final or not.
+    Summary(Vec<(AccountId, Nonce)>),
+    /// Runs that a summary lacked.
+    Runs(Vec<SignedEntries>),
+}
+
+/// What the pool needs to know of the group's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum QuorumState {
+    /// Ordering has stalled, and too few voters are heard.
+    Missing,
+    /// An event was ordered within [`STALL_TIMEOUT`].
+    Ordering,
+    /// Neither, as in an idle group or just after a wake.
+    Unknown,
+}
+
+/// Call [`Self::prune_runs`] before the other methods whenever the ledger may have changed.
+#[derive(Default)]
+pub(crate) struct PendingPool {
+    /// By account and end nonce.
+    runs: BTreeMap<(AccountId, Nonce), SignedEntries>,
+    /// The keys of `runs` whose stored value is out of date.
+    changed: BTreeSet<(AccountId, Nonce)>,
+    pruned_length: u64,
+    /// The runs that a neighbor lacks.
+    requested: BTreeSet<(AccountId, Nonce)>,
+    /// Whether a neighbor holds a run that this node lacks.
+    is_behind: bool,
+    reply_at: Option<Instant>,
+    summary_at: Instant,
+    has_neighbor: bool,
+    /// The end of the airtime that the last message has used up.
+    quiet_until: Instant,
+    /// Since when this node can order items, and the runs that it has submitted since.
+    submission: Option<(Instant, BTreeSet<(AccountId, Nonce)>)>,
+}
+
+fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
+    let bytes = (u128::from(account.0) << 64 | u128::from(end)).to_be_bytes();
+    std::array::from_fn(|index| bytes[index + 4])
+}
+
+/// A draw would hold ticket value, and a purchase has a deadline.
+fn can_share(operation: &Operation) -> bool {
+    !matches!(operation, Operation::Purchase(_) | Operation::PurchaseRefund(_)) && operation.get_draws().is_empty()
+}
+
+/// Returns the head after the entries of `run` that execute at `head`.
+fn extend_head(head: ChainHead, run: &Entries) -> ChainHead {
+    run.iter_executable(head.nonce, head.digest).fold(head, |head, (tag, operation)| ChainHead {
+        nonce: head.nonce + 1,
+        digest: head.digest.append_entry(tag, operation),
+    })
+}
+
+fn iter_members(ledger: &Ledger) -> impl Iterator<Item = &Account> {
+    ledger.iter_accounts().filter(|account| is_member(ledger, account))
+}
+
+fn is_member(ledger: &Ledger, account: &Account) -> bool {
+    account.is_open() && !ledger.is_customer(account.id) && !ledger.is_dissolved()
+}
+
+impl PendingPool {
+    pub fn load(store: &Store) -> StoreResult<Self> {
+        let rows = store.read_rows(&RUNS, .., Direction::Ascending, usize::MAX)?.into_iter();
+        let runs = rows.map(|(_, (account, run))| ((account, run.entries.get_nonces().end), run));
+        Ok(Self { runs: runs.collect(), ..Self::default() })
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.runs.is_empty() && self.changed.is_empty() && self.reply_at.is_none()
+    }
+
+    /// Iterates over the runs, by account and nonce.
+    pub fn iter_runs(&self) -> impl Iterator<Item = (AccountId, &Entries)> {
+        self.runs.iter().map(|(&(account, _), run)| (account, &run.entries))
+    }
+
+    /// Returns the head of `account` after its runs.
+    fn compute_head(&self, account: &Account) -> ChainHead {
+        let runs = self.runs.range((account.id, 0)..=(account.id, Nonce::MAX));
+        runs.fold(ChainHead::from_account(Some(account)), |head, (_, run)| extend_head(head, &run.entries))
+    }
+
+    /// Drops the runs whose nonces are consumed, or that no longer continue their account's chain.
+    pub fn prune_runs(&mut self, ledger: &Ledger) {
+        if std::mem::replace(&mut self.pruned_length, ledger.log().length()) == ledger.log().length() {
+            return;
+        }
+        let mut heads: BTreeMap<AccountId, ChainHead> = BTreeMap::new();
+        let dropped = self.runs.extract_if(.., |&(id, _), run| {
+            let Some(account) = ledger.get_account(id).filter(|account| is_member(ledger, account)) else {
+                return true;
+            };
+            let head = heads.entry(id).or_insert(ChainHead::from_account(Some(account)));
+            std::mem::replace(head, extend_head(*head, &run.entries)) == *head
+        });
+        self.changed.extend(dropped.map(|(key, _)| key));
+    }
+
+    /// Adds `run` if it extends its account's chain within the limits and `is_authentic`. Returns whether it did.
+    fn insert_run(
+        &mut self,
+        ledger: &Ledger,
+        run: SignedEntries,
+        is_authentic: impl Fn(&SignedEntries) -> bool,
+    ) -> bool {
+        let Some(account) = ledger.find_account(&run.key).filter(|account| is_member(ledger, account)) else {
+            return false;
+        };
+        let (head, key) = (self.compute_head(account), (account.id, run.entries.get_nonces().end));
+        let is_valid = extend_head(head, &run.entries) != head
+            && key.1 <= account.next_nonce + MAX_ENTRY_COUNT
+            && run.entries.operations.iter().all(can_share)
+            && Payload { items: vec![Item::Carried(Box::new(run.clone()))] }.is_within_limits()
+            && is_authentic(&run);
+        if is_valid {
+            self.runs.insert(key, run);
+            self.changed.insert(key);
+        }
+        is_valid
+    }
+
+    /// Signs the entries in `outbox`, which must be durable, up to the last that affects debts.
+    pub fn add_own_entries(&mut self, ledger: &Ledger, outbox: &Outbox, account: &Account, key: &SecretKey) {
+        let operations = outbox.iter_operations(account.next_nonce).take(MAX_ENTRY_COUNT as usize);
+        let operations = Vec::from_iter(operations.take_while(|operation| can_share(operation)));
+        let Some(last_index) = operations.iter().rposition(|operation| affects_debts(operation)) else { return };
+        let end = account.next_nonce + last_index as Nonce + 1;
+        while let first_nonce = self.compute_head(account).nonce
+            && first_nonce < end
+            && let Some(mut entries) = outbox.build_entries(Some(account), first_nonce, MAX_BATCH_BYTES)
+        {
+            let count = entries.operations.len().min((end - first_nonce) as usize);
+            entries.spent_total -= entries.operations.drain(count..).map(|each| each.get_debit()).sum::<u64>();
+            entries.tags.truncate(count);
+            entries.conditions.retain(|&(index, _)| usize::from(index) < count);
+            if !self.insert_run(ledger, SignedEntries::sign(ledger.group(), entries, key), |_| true) {
+                return;
+            }
+        }
+    }
+
+    /// Records that a frame of this group has arrived.
+    pub fn record_neighbor(&mut self) {
+        self.has_neighbor = true;
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        verifier: &dyn Verifier,
+        own_key: &PublicKey,
+        message: PendingMessage,
+    ) {
+        match message {
+            PendingMessage::Runs(runs) => {
+                for run in runs {
+                    if let Some(account) = ledger.find_account_id(&run.key) {
+                        self.requested.remove(&(account, run.entries.get_nonces().end));
+                    }
+                    self.insert_run(ledger, run, |run| run.verify(ledger.group(), verifier));
+                }
+            }
+            PendingMessage::Summary(ends) => {
+                let (ends, mut is_equal) = (BTreeMap::from_iter(ends), true);
+                for account in iter_members(ledger) {
+                    let Some(&end) = ends.get(&account.id) else { continue };
+                    let own_end = self.compute_head(account).nonce;
+                    is_equal &= end == own_end;
+                    self.is_behind |= end > own_end;
+                    // A neighbor below the final nonce must catch up before a run continues its chain.
+                    if (account.next_nonce..own_end).contains(&end) {
+                        let lacking = self.runs.range((account.id, end + 1)..=(account.id, own_end));
+                        self.requested.extend(lacking.map(|(key, _)| key));
+                    }
+                }
+                if is_equal {
+                    self.summary_at = now + SUMMARY_INTERVAL;
+                } else {
+                    let jitter = Hash::compute("huddle/pending-jitter", &(own_key, now)).0[0];
+                    self.reply_at.get_or_insert(now + MAX_REPLY_DELAY * jitter.into() / 256);
+                }
+            }
+        }
+    }
+
+    /// Returns the message that is due. `byte_interval` is the time per byte if all neighbors shared the group's airtime.
+    pub fn poll_message(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        quorum: QuorumState,
+        byte_interval: Duration,
+    ) -> Option<PendingMessage> {
+        if quorum == QuorumState::Ordering {
+            (self.requested, self.is_behind, self.reply_at) = Default::default();
+        }
+        if self.poll_timeout(quorum).is_none_or(|time| time > now) {
+            return None;
+        }
+        let mut runs = Vec::new();
+        while codec::get_encoded_size(&runs) < MAX_BATCH_BYTES / 2
+            && let Some(key) = self.requested.pop_first()
+        {
+            runs.extend(self.runs.get(&key).cloned());
+        }
+        let is_summary_due = runs.is_empty()
+            && (std::mem::take(&mut self.is_behind) || self.get_summary_time(quorum).is_some_and(|time| time <= now));
+        self.reply_at.take_if(|_| self.requested.is_empty() && !self.is_behind);
+        let message = if is_summary_due {
+            (self.summary_at, self.has_neighbor) = (now + SUMMARY_INTERVAL, false);
+            PendingMessage::Summary(iter_members(ledger).map(|each| (each.id, self.compute_head(each).nonce)).collect())
+        } else {
+            PendingMessage::Runs(Some(runs).filter(|runs| !runs.is_empty())?)
+        };
+        self.quiet_until = now + byte_interval * AIRTIME_DIVISOR * codec::get_encoded_size(&message) as u32;
+        Some(message)
+    }
+
+    fn get_summary_time(&self, quorum: QuorumState) -> Option<Instant> {
+        (quorum == QuorumState::Missing && self.has_neighbor && !self.runs.is_empty()).then_some(self.summary_at)
+    }
+
+    /// Returns when to call [`Self::poll_message`].
+    pub fn poll_timeout(&self, quorum: QuorumState) -> Option<Instant> {
+        self.reply_at.into_iter().chain(self.get_summary_time(quorum)).min().map(|time| time.max(self.quiet_until))
+    }
+
+    /// Returns the runs that this node should put into an event now, and when the next is due. `get_delay` returns how long
+    /// to leave the runs of an account to others, or `None` to leave them for now. A node that cannot order passes no
+    /// function.
+    pub fn poll_items(
+        &mut self,
+        now: Instant,
+        get_delay: Option<impl Fn(AccountId) -> Option<Duration>>,
+    ) -> (Vec<Item>, Option<Instant>) {
+        let Some(get_delay) = get_delay.filter(|_| !self.runs.is_empty()) else {
+            self.submission = None;
+            return (Vec::new(), None);
+        };
+        let (since, submitted) = self.submission.get_or_insert((now, BTreeSet::new()));
+        let (mut items, mut next_time) = (Vec::new(), None);
+        for (&key, run) in &self.runs {
+            match get_delay(key.0).filter(|_| !submitted.contains(&key)).map(|delay| *since + delay) {
+                Some(time) if time <= now => {
+                    submitted.insert(key);
+                    items.push(Item::Carried(Box::new(run.clone())));
+                }
+                time => next_time = next_time.into_iter().chain(time).min(),
+            }
+        }
+        (items, next_time)
+    }
+
+    /// Writes the changes since the last call to `store`, without committing. Returns whether there were any.
+    pub fn save_changes(&mut self, store: &mut Store) -> bool {
+        for &key in &self.changed {
+            match self.runs.get(&key) {
+                Some(run) => store.put_row(&RUNS, &encode_key(key), &(key.0, run.clone())),
+                None => store.delete_row(&RUNS, &encode_key(key)),
+            }
+        }
+        !std::mem::take(&mut self.changed).is_empty()
+    }
+}

@@ -1,0 +1,205 @@
+//! Who owes whom.
+
+use huddle_types::{Genesis, GroupId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{EntryKind, Request};
+
+/// Who owes whom, with the open shares of expenses. Amounts are in minor units. None of it is spendable.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct DebtsView {
+    /// Whether the amounts are not final: they include `provisional_entries`, a group may have entries that this node
+    /// lacks, or they sum several groups of which one is not closed or is absent.
+    pub is_provisional: bool,
+    /// The groups that are summed, oldest first.
+    pub groups: Vec<DebtGroupView>,
+    /// Whether the groups continue one that is not among them.
+    pub lacks_first_group: bool,
+    /// Number of archived accounts that this node has not fetched.
+    pub missing_account_count: u64,
+    /// They sum to zero, unless an account is missing.
+    pub positions: Vec<NetPositionView>,
+    /// The payments outside the ledger that clear every position. Empty while `missing_account_count` is above 0.
+    pub payments: Vec<DebtView>,
+    /// The expenses with an open or a declined share.
+    pub expenses: Vec<ExpenseView>,
+    /// The entries that are not final, of any member.
+    pub provisional_entries: Vec<ProvisionalEntryView>,
+    /// The entries that were entered again in a later group.
+    pub carried_entries: Vec<CarriedEntryView>,
+}
+
+/// How a group relates to the groups that it continues.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct ContinuationView {
+    /// The first 22 hexadecimal digits of the id of the first group.
+    pub first_group_prefix: String,
+    /// 1 if it continues the first group, 2 if it continues a continuation of that, and so on.
+    pub generation: u8,
+}
+
+impl ContinuationView {
+    pub(crate) fn from_genesis(genesis: &Genesis) -> Option<Self> {
+        let lineage = genesis.find_continued_lineage()?;
+        Some(Self { first_group_prefix: lineage.id.to_string(), generation: lineage.generation })
+    }
+}
+
+impl crate::Status {
+    /// Returns whether this group continues that of `other`, directly or not.
+    pub fn continues_group(&self, other: &Self) -> bool {
+        self.continuation.as_ref().is_some_and(|own| match &other.continuation {
+            Some(other) => other.first_group_prefix == own.first_group_prefix && other.generation < own.generation,
+            None => other.group_id.to_string().starts_with(&own.first_group_prefix),
+        })
+    }
+}
+
+/// One group of a [`DebtsView`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct DebtGroupView {
+    /// The group's id.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// The group's name.
+    pub name: String,
+    /// Whether the group is dissolved.
+    pub is_closed: bool,
+}
+
+/// A member or a guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct PartyLabel {
+    /// Absent for a guest, who has no account.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub key: Option<PublicKey>,
+    /// A member's name may be empty and need not be unique.
+    pub name: String,
+}
+
+/// What one party is owed, or owes if it is negative.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct NetPositionView {
+    /// The member or guest.
+    pub party: PartyLabel,
+    /// The sum of `signed` and `unsigned_shares`.
+    pub net: i64,
+    /// The part from payments and deposits, which their debtors signed.
+    pub signed: i64,
+    /// The part from open shares of expenses, which only their creditors signed.
+    pub unsigned_shares: i64,
+}
+
+/// A payment outside the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct DebtView {
+    /// The party who owes.
+    pub payer: PartyLabel,
+    /// The party who is owed.
+    pub payee: PartyLabel,
+    /// In minor units.
+    pub amount: u64,
+}
+
+/// An expense with a share that was not paid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct ExpenseView {
+    /// Identifies the expense in every group: 12 hexadecimal digits.
+    pub id: String,
+    /// The group to which it was submitted first.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// Its position in that group. Absent if it is not final there.
+    pub position: Option<u64>,
+    /// The member who paid it.
+    pub author: PartyLabel,
+    /// What it was for; may be empty.
+    pub reference: String,
+    /// The expense, including the author's own part.
+    pub total: u64,
+    /// The shares that count.
+    pub open_shares: Vec<ExpenseShareView>,
+    /// The shares that their debtors declined. They went back to the author.
+    pub declined_shares: Vec<ExpenseShareView>,
+    /// The request, for the group whose debts were read, that declines this account's open share or withdraws its own
+    /// expense. Absent if it has neither.
+    pub cancel_request: Option<Request>,
+}
+
+/// One party's part of an expense.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct ExpenseShareView {
+    /// The member or guest.
+    pub debtor: PartyLabel,
+    /// In minor units.
+    pub amount: u64,
+}
+
+/// An entry that a [`DebtsView`] includes although it is not final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct ProvisionalEntryView {
+    /// The group in which it is pending.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// The member who submitted it.
+    pub author: PartyLabel,
+    /// `transfer`, `deposit`, `request` for an expense, `cancel_request` or `carried`.
+    pub kind: EntryKind,
+    /// The payment, or the whole expense.
+    pub amount: Option<u64>,
+    /// The author's text; may be empty.
+    pub reference: String,
+    /// The code with which the group would reject it now. It then does not count.
+    pub expected_rejection: Option<String>,
+    /// Whether it is this account's, is pending in a group that this device has continued, and is not entered again yet.
+    pub can_enter_again: bool,
+}
+
+/// An entry that was entered again in a later group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct CarriedEntryView {
+    /// The member who submitted it.
+    pub author: PartyLabel,
+    /// The payee of a payment. Absent for an expense.
+    pub payee: Option<PartyLabel>,
+    /// The payment, or the whole expense.
+    pub amount: u64,
+    /// The author's text; may be empty.
+    pub reference: String,
+    /// Which of the two counts.
+    pub counted: CountedVersion,
+}
+
+/// Which version of an entry that was entered again counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Enum))]
+#[serde(rename_all = "snake_case")]
+pub enum CountedVersion {
+    /// The entry in its first group, final or provisional.
+    Original,
+    /// One copy.
+    Copy,
+    /// The original if it was applied, and otherwise none. Only the log of its group shows which.
+    Undetermined,
+}

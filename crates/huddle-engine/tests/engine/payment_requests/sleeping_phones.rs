@@ -1,0 +1,177 @@
+//! Pending entries in a kitty whose phones are seldom awake together.
+
+use std::time::Duration;
+
+use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
+
+use crate::network::{Network, derive_key};
+
+const MEMBER_COUNT: usize = 6;
+/// How long one set of phones is awake.
+const STEP: Duration = Duration::from_secs(5);
+/// Each expense is split equally among all members.
+const SHARE: i64 = 100;
+
+#[derive(Clone, Copy, Debug)]
+enum Absence {
+    OutOfRange,
+    Pause,
+    Kill,
+    Sleep,
+}
+
+fn read_debts(engine: &Engine) -> DebtsView {
+    DebtsView::sum_groups(&[engine.build_debt_report(&[]).unwrap()], None)
+}
+
+fn list_nets(debts: &DebtsView) -> Vec<i64> {
+    let find_net = |index| {
+        let key = Some(derive_key(index).get_public_key());
+        debts.positions.iter().find(|position| position.party.key == key).unwrap().net
+    };
+    (0..MEMBER_COUNT).map(find_net).collect()
+}
+
+/// Returns the net positions after one expense by each of `authors`.
+fn compute_expected_nets(authors: &[usize]) -> Vec<i64> {
+    let count_expenses = |index| authors.iter().filter(|&&author| author == index).count() as i64;
+    (0..MEMBER_COUNT)
+        .map(|index| SHARE * (MEMBER_COUNT as i64 * count_expenses(index) - authors.len() as i64))
+        .collect()
+}
+
+impl Network {
+    fn submit_expense(&mut self, author: usize, id: &str) {
+        let build_participant = |index| Participant { account: derive_key(index).get_public_key(), weight: 1 };
+        let (total, participants) =
+            (SHARE as u64 * MEMBER_COUNT as u64, (0..MEMBER_COUNT).map(build_participant).collect());
+        let request = Request::Split { total, participants, reference: id.to_owned() };
+        self.devices[author].engine.submit(self.now, id.parse().unwrap(), request).unwrap();
+    }
+
+    fn run_with_awake_devices(&mut self, awake: &[usize], duration: Duration) {
+        self.run_with_filter(duration, |source, target| awake.contains(&source) && awake.contains(&target));
+    }
+
+    fn start_absence(&mut self, index: usize, absence: Absence) {
+        if let Absence::Sleep = absence {
+            self.devices[index].engine.sleep(self.now).unwrap();
+        }
+    }
+
+    fn end_absence(&mut self, index: usize, absence: Absence) {
+        match absence {
+            Absence::OutOfRange => {}
+            Absence::Pause => self.devices[index].engine.handle_suspend(self.now),
+            Absence::Kill => _ = self.replace_device(index, self.devices[index].disk.create_copy()),
+            Absence::Sleep => self.devices[index].engine.wake(self.now).unwrap(),
+        }
+    }
+
+    fn sum_counter(&self, name: &str) -> u64 {
+        let read = |engine: &Engine| engine.get_metrics().counters.get(&format!("engine_{name}")).copied().unwrap_or(0);
+        self.devices.iter().map(|device| read(&device.engine)).sum()
+    }
+}
+
+fn form_idle_kitty() -> Network {
+    let mut network = Network::form_group(MEMBER_COUNT);
+    network.run_for(Duration::from_secs(10));
+    network
+}
+
+#[test]
+fn every_phone_sees_every_expense_although_only_two_are_ever_awake() {
+    for absence in [Absence::OutOfRange, Absence::Pause, Absence::Kill, Absence::Sleep] {
+        let (mut network, mut authors) = (form_idle_kitty(), Vec::new());
+        (1..MEMBER_COUNT).for_each(|index| network.start_absence(index, absence));
+        network.run_with_awake_devices(&[0], Duration::from_secs(30));
+        for step in 0..3 * MEMBER_COUNT {
+            let (previous, next) = (step % MEMBER_COUNT, (step + 1) % MEMBER_COUNT);
+            network.end_absence(next, absence);
+            if step < 2 * MEMBER_COUNT {
+                network.submit_expense(next, &format!("expense-{step}"));
+                authors.push(next);
+            }
+            network.run_with_awake_devices(&[previous, next], STEP);
+            for engine in [previous, next].map(|index| &network.devices[index].engine) {
+                let (debts, balance) = (read_debts(engine), engine.get_balance());
+                assert_eq!(list_nets(&debts), compute_expected_nets(&authors), "{absence:?}, step {step}");
+                assert_eq!((balance.final_balance, balance.spendable), (0, 1_000_000));
+                let is_all_final = engine.list_payment_requests().unwrap().len() == authors.len();
+                assert!(debts.is_provisional || is_all_final, "{absence:?}, step {step}");
+            }
+            network.start_absence(previous, absence);
+        }
+        (1..MEMBER_COUNT).for_each(|index| network.end_absence(index, absence));
+        network.run_for(Duration::from_secs(60));
+        for device in &mut network.devices {
+            let debts = read_debts(&device.engine);
+            assert_eq!((debts.is_provisional, list_nets(&debts)), (false, compute_expected_nets(&authors)));
+            assert_eq!(device.engine.export_statement(network.now).unwrap().debts, Some(debts));
+        }
+    }
+}
+
+#[test]
+fn holder_has_the_entry_of_an_absent_suspended_member_ordered() {
+    let (mut network, author, holder) = (form_idle_kitty(), 5, 0);
+    network.devices[author].engine.sleep(network.now).unwrap();
+    network.wait_for_phase(author, Phase::Asleep);
+    network.devices[author].engine.wake(network.now).unwrap();
+    network.submit_expense(author, "taxi");
+    network.run_with_awake_devices(&[author, holder], 2 * STEP);
+    network.end_absence(holder, Absence::Kill);
+    network.run_with_awake_devices(&[0, 1, 2, 3], 2 * STEP);
+    let debts = read_debts(&network.devices[1].engine);
+    assert_eq!((debts.is_provisional, list_nets(&debts)), (false, compute_expected_nets(&[author])));
+
+    // The run began with the author's `Resume`, which must not cost the others their quorum.
+    let id = network.submit_transfer(1, "later", 2, 1);
+    network.run_with_awake_devices(&[0, 1, 2, 3], 2 * STEP);
+    assert_eq!(network.devices[1].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+    network.wait_until(author, |engine| engine.list_pending_submissions().is_empty());
+    assert_eq!(read_debts(&network.devices[author].engine).expenses.len(), 1);
+}
+
+#[test]
+fn pending_payment_is_not_spendable_by_its_payee() {
+    let mut network = form_idle_kitty();
+    network.submit_transfer(0, "loan", 1, 700);
+    network.run_with_awake_devices(&[0, 1], STEP);
+    let payee = &mut network.devices[1].engine;
+    assert_eq!((read_debts(payee).is_provisional, list_nets(&read_debts(payee))[1]), (true, 700));
+    assert_eq!((payee.get_balance().final_balance, payee.get_balance().spendable), (0, 1_000_000));
+    assert!(payee.export_statement(network.now).unwrap().debts.unwrap().payments.is_empty());
+}
+
+#[test]
+fn neighbor_without_a_vote_keeps_64_entries_of_an_account() {
+    // A voter would also put the entries into its events.
+    let (mut network, author, holder) = (form_idle_kitty(), 5, 4);
+    for index in [author, holder] {
+        network.devices[index].engine.sleep(network.now).unwrap();
+        network.wait_for_phase(index, Phase::Asleep);
+    }
+    [author, holder].into_iter().for_each(|index| network.end_absence(index, Absence::Sleep));
+    (0..70).for_each(|index| network.submit_expense(author, &index.to_string()));
+    network.run_with_awake_devices(&[author, holder], 6 * STEP);
+    let counts = [author, holder].map(|index| read_debts(&network.devices[index].engine).provisional_entries.len());
+    // The author's `Resume` is the first of the 64.
+    assert_eq!(counts, [70, 63]);
+}
+
+#[test]
+fn group_with_a_quorum_exchanges_nothing() {
+    let mut network = form_idle_kitty();
+    for step in 0..40 {
+        network.submit_expense(step % 5, &step.to_string());
+        network.run_with_awake_devices(&[0, 1, 2, 3, 4], Duration::from_millis(100 * step as u64));
+    }
+    assert_eq!(read_debts(&network.devices[0].engine).expenses.len(), 40);
+    assert_eq!((network.sum_counter("sent_pending_messages"), network.sum_counter("submitted_pending_runs")), (0, 0));
+    network.submit_expense(0, "stuck");
+    network.run_with_awake_devices(&[0, 1], Duration::from_secs(60));
+    // The two take turns to send one summary every 2 s, or both send it.
+    assert!((1..=62).contains(&network.sum_counter("sent_pending_messages")));
+}
