@@ -381,6 +381,7 @@ impl Engine {
         if self.should_defer_resume() {
             return;
         }
+        self.queue_return_barrier();
         // A `Leave` waits for earlier requests, and only a current node can refuse one.
         let must_become_current = !self.recovery.is_fresh && self.outbox.iter_unassigned().next().is_some();
         if self.lifecycle.sleep_deadline.is_some() || self.local.is_leaving && !must_become_current {

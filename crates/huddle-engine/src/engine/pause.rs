@@ -8,6 +8,8 @@ use super::Engine;
 
 /// An engine that has not run for longer than this was stopped.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A busy group orders more in a pause of this length than pulls repair before the block timeout starts a sync.
+const SYNC_PAUSE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An idle engine runs at each multiple of this, so that all groups of a device share one wake-up.
 const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
 
@@ -15,8 +17,14 @@ impl Engine {
     /// Moves the engine's time to `now`, and handles a pause since the last [`Self::record_heartbeat`].
     pub(super) fn advance_clock(&mut self, now: Instant) {
         self.now = self.now.max(now);
-        if self.contact.heartbeat_at.take_if(|time| self.now - *time > PAUSE_TIMEOUT).is_some() && self.is_radio_on() {
+        let paused_at = self.contact.heartbeat_at.take_if(|time| self.now - *time > SYNC_PAUSE_TIMEOUT);
+        let Some(paused_at) = paused_at.filter(|_| self.is_radio_on()) else { return };
+        if self.now - paused_at > PAUSE_TIMEOUT {
             self.handle_absence();
+        } else if self.consensus.has_unordered_payload() && !self.catch_up.is_catching_up() {
+            self.has_input = true;
+            self.skip_buffered_datagrams();
+            self.start_catch_up();
         }
     }
 

@@ -1,6 +1,7 @@
 //! Decides when a node that restarted, woke or was paused may submit entries, and when it is current again.
 
 use huddle_types::{EventId, Operation, VoterId};
+use rand::RngExt;
 
 use super::Engine;
 use super::attestation::Attestation;
@@ -20,6 +21,8 @@ pub(super) struct Recovery {
     /// The latest salted entry since then, and whether one is ordered.
     pub salted_entry: Option<Operation>,
     pub has_ordered_entry: bool,
+    /// A `Barrier` since then that precedes `salted_entry`, and so is ordered sooner.
+    earlier_barrier: Option<Operation>,
     pub attestation: Attestation,
     /// The nonce after the entries of an event that was taken from the rollback counter, if the outbox lacked them.
     /// It is stored until the node is current.
@@ -29,7 +32,18 @@ pub(super) struct Recovery {
 impl Recovery {
     /// Makes [`Engine::check_freshness`] ignore what this node has signed so far.
     pub fn restart_proof(&mut self) {
-        (self.barrier, self.salted_entry, self.has_ordered_entry) = (None, None, false);
+        (self.barrier, self.salted_entry, self.earlier_barrier, self.has_ordered_entry) = Default::default();
+    }
+
+    /// Records that this run has just created `operation` with a random salt.
+    pub fn record_salted_entry(&mut self, operation: Operation) {
+        let previous = self.salted_entry.replace(operation).filter(|entry| matches!(entry, Operation::Barrier { .. }));
+        self.earlier_barrier = self.earlier_barrier.take().or(previous);
+    }
+
+    /// Records that `operation` of this node's account is ordered.
+    pub fn record_ordered_entry(&mut self, operation: &Operation) {
+        self.has_ordered_entry |= self.salted_entry.iter().chain(&self.earlier_barrier).any(|entry| entry == operation);
     }
 }
 
@@ -158,6 +172,23 @@ impl Engine {
     /// Returns whether this node, which has no voter id, can become current only through another salted entry.
     pub(super) fn needs_salted_entry(&self) -> bool {
         !self.recovery.is_fresh && self.recovery.salted_entry.is_none()
+    }
+
+    /// Queues a `Barrier` ahead of a returning member's requests, so that the order which executes them also shows that the
+    /// member is current. Its `Resume` needs a recent checkpoint, and would take another ordering after the sync.
+    pub(super) fn queue_return_barrier(&mut self) {
+        if self.needs_salted_entry()
+            && self.is_returning()
+            && self.signer.is_verified()
+            && self.outbox.get_request_count() > 0
+            && self.local.join.is_none()
+            && !self.local.is_leaving
+            && self.get_own_account().is_some_and(|account| account.is_open())
+        {
+            let barrier = Operation::Barrier { salt: self.rng.random() };
+            self.recovery.record_salted_entry(barrier.clone());
+            self.queue_operation(barrier);
+        }
     }
 
     /// Builds a `Resume` with a random salt.
