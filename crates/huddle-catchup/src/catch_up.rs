@@ -8,7 +8,8 @@ use huddle_link::Sender;
 use huddle_link::blob::Symbol;
 use huddle_store::Result;
 use huddle_types::{
-    AccountId, Event, Genesis, Instant, Medium, PeerId, Position, RosterPin, SecretKey, TimestampMs, Verifier, VoterId,
+    AccountId, Event, Genesis, Instant, Medium, PeerId, Position, PublicKey, RosterPin, SecretKey, TimestampMs,
+    Verifier, VoterId,
 };
 use rand::SeedableRng;
 
@@ -130,6 +131,11 @@ impl CatchUp {
     /// and requests would only take airtime from that. A false claim makes it true for a few seconds.
     pub fn needs_checkpoint(&self) -> bool {
         self.sync_client.is_far_behind()
+    }
+
+    /// Returns the account of `key`, if the running sync has verified a roster that holds it. An account never changes its id.
+    pub fn find_trusted_account(&self, key: &PublicKey) -> Option<AccountId> {
+        self.sync_client.find_trusted_account(key)
     }
 
     /// Returns whether a first attempt has a server, and has not reached its height.

@@ -7,7 +7,9 @@ use huddle_ledger::{Ledger, Snapshot};
 use huddle_link::MemberId;
 use huddle_link::blob::{BlobTag, MAX_BLOB_BYTES};
 use huddle_store::{CertifiedState, CheckpointState, Result};
-use huddle_types::{Certificate, CertificateConflict, Checkpoint, Epoch, Roster, RosterPin, codec};
+use huddle_types::{
+    AccountId, Certificate, CertificateConflict, Checkpoint, Epoch, PublicKey, Roster, RosterPin, codec,
+};
 
 use super::exchange::{Exchange, Source};
 use crate::context::Shared;
@@ -74,6 +76,11 @@ impl Assembly {
             self.trusted = vec![(roster.clone(), None)];
         }
         self.trusted.last().map_or((self.pin.epoch, true), |(roster, _)| (roster.epoch, false))
+    }
+
+    /// Returns the account of `key`, if a trusted roster holds it.
+    pub fn find_trusted_account(&self, key: &PublicKey) -> Option<AccountId> {
+        self.trusted.iter().find_map(|(roster, _)| Some(roster.find_voter_by_key(key)?.account))
     }
 
     pub fn build_dictionary(&self, ledger: Option<&Ledger>) -> Dictionary {

@@ -8,7 +8,10 @@ use huddle_ledger::Ledger;
 use huddle_link::blob::Symbol;
 use huddle_link::{MemberId, Sender};
 use huddle_store::Result;
-use huddle_types::{Event, EventId, EventRef, Hash, Height, Instant, MAX_VOTERS, Medium, PeerId, RosterPin, VoterId};
+use huddle_types::{
+    AccountId, Event, EventId, EventRef, Hash, Height, Instant, MAX_VOTERS, Medium, PeerId, PublicKey, RosterPin,
+    VoterId,
+};
 use rand::RngExt;
 
 use super::assembly::{Assembly, Restored};
@@ -116,6 +119,10 @@ impl SyncClient {
 
     pub fn is_probing(&self) -> bool {
         self.is_active() && self.is_probing
+    }
+
+    pub fn find_trusted_account(&self, key: &PublicKey) -> Option<AccountId> {
+        self.assembly.find_trusted_account(key)
     }
 
     pub fn is_far_behind(&self) -> bool {

@@ -176,7 +176,7 @@ impl SyncServer {
             let begins_trusted_epoch = || {
                 let next_roster = checkpoint.get_next_roster();
                 let is_last_resort = context.is_stalled
-                    && state.needs_roster
+                    && state.summary.is_none()
                     && is_endorsed_for_voter(&served.certificate, demand.sender.member);
                 next_roster.epoch == state.trusted_epoch
                     && (is_last_resort || is_endorsed(&served.certificate, &next_roster))
@@ -266,10 +266,10 @@ impl SyncServer {
         if needs_checkpoint && !context.is_stalled {
             // With many requesters, one transmission with the checkpoint serves all that have come by then.
             if shared.count_syncing_neighbors(context.now) <= 2 {
-                response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
                 if let Some(certified) = context.store.get_certified_state() {
-                    response.blobs.extend(build_chain(context, cache, state, &certified.certificate)?.0);
+                    response.blobs.extend(build_chain(context, cache, state, &certified.certificate, true)?.0);
                 }
+                response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
             }
             return Ok(Response { is_incomplete: true, ..response });
         }
@@ -321,12 +321,12 @@ impl SyncServer {
         let certified = context.store.get_certified_state().map(|certified| &certified.certificate);
         let is_pending = certified.is_none_or(|certified| certified.checkpoint.height < served.get_height());
         let target = certified.filter(|_| is_pending && !context.is_stalled).unwrap_or(&served.certificate);
-        let (chain, trusted) = build_chain(context, cache, state, target)?;
+        let (chain, trusted) = build_chain(context, cache, state, target, false)?;
         let signatures =
             served.select_signatures(&trusted.unwrap_or_else(|| served.certificate.checkpoint.roster.clone()));
         let is_incomplete = signatures.is_none() && is_pending && !context.is_stalled;
         let chunks = build_chunks(context, cache, &encoded.dictionary, state)?;
-        let blobs = [chunks, chain, Some(encoded.state), Some(encoded.anchors), signatures];
+        let blobs = [chain, chunks, Some(encoded.state), Some(encoded.anchors), signatures];
         Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete, is_spare: false })
     }
 }
@@ -341,12 +341,14 @@ fn build_chunks(
     cache.get_or_build(context.now, &chunks, || Ok((!chunks.is_empty()).then(|| Piece::Chunks(chunks.clone()))))
 }
 
-/// Returns the start of the chain from the requester's roster to `target`, and the roster at its end.
+/// Returns the start of the chain from the requester's roster to `target`, and the roster at its end. A newcomer finds its
+/// pinned roster in any checkpoint of that epoch. While it `awaits_checkpoint` it gets that roster anyway, to name a payee.
 fn build_chain(
     context: &Context,
     cache: &mut PieceCache,
     state: &SyncState,
     target: &Certificate,
+    awaits_checkpoint: bool,
 ) -> Result<(Option<Blob>, Option<Roster>)> {
     let Some(trusted) = read_roster(context, state.trusted_epoch)? else { return Ok((None, None)) };
     let Some(mut chain) = read_chain(context.store, &trusted, target)? else { return Ok((None, None)) };
@@ -357,8 +359,8 @@ fn build_chain(
         page_bytes += codec::get_encoded_size(certificate);
         has_room
     });
-    // A newcomer finds its pinned roster in any checkpoint of that epoch.
-    let pinned = (state.needs_roster && trusted.epoch < target.checkpoint.get_next_roster().epoch).then_some(trusted);
+    let is_roster_due = awaits_checkpoint || trusted.epoch < target.checkpoint.get_next_roster().epoch;
+    let pinned = (state.needs_roster && is_roster_due).then_some(trusted);
     let key = (
         pinned.as_ref().map(|roster| roster.epoch),
         Vec::from_iter(chain.iter().map(|each| each.checkpoint.height)),

@@ -8,8 +8,9 @@ use huddle_types::{Account, Instant, Item, Operation, PeerId, StallCode, codec};
 use rand::RngExt;
 
 use super::Engine;
+use crate::outbox::ClientRequest;
 use crate::till::{self, Till};
-use crate::{Error, Result};
+use crate::{Error, Request, Result};
 
 /// Gossip has brought an idle customer level by then, unless it is stuck.
 const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -192,8 +193,17 @@ impl Engine {
     /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has
     /// answered. The payee is in the genesis record. The entries name the digest of those that precede them, so they have
     /// no effect if the account has a history that this store lacks.
+    ///
+    /// An invited newcomer does the same once the roster that its invite pins has shown the payee's account.
     pub(super) fn can_pay_before_sync(&self) -> bool {
         let is_signed = self.outbox.iter_operations(self.get_final_nonce()).any(|entry| entry.get_debit() > 0);
+        if !self.has_ledger() && !self.is_customer() {
+            let has_known_payee = |client: &ClientRequest| matches!(&client.request, Request::Transfer { payee, .. } if self.catch_up.find_trusted_account(payee).is_some());
+            return !self.signer.is_restored
+                && self.key != self.ledger.genesis().founder
+                && (is_signed || self.outbox.iter_requests().any(has_known_payee))
+                && self.list_accepted_tickets().is_empty();
+        }
         let is_answered =
             self.outbox.get_request_count() > 0 && self.purchases.clock.get_recent_clock_s(self.now).is_some();
         (is_signed || is_answered) && self.is_customer() && (!self.has_ledger() || self.signer.is_verified())

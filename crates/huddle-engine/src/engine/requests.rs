@@ -175,6 +175,12 @@ impl Engine {
 
     /// Builds the operation of `request`, to follow all assigned ones.
     pub(super) fn prepare_operation(&self, request: &Request) -> Result<Operation, Unprepared> {
+        if !self.has_ledger()
+            && !self.is_customer()
+            && !matches!(request, Request::Transfer { .. } | Request::TopUp { .. })
+        {
+            return Err(Error::NotCaughtUp.into());
+        }
         Ok(match request {
             Request::Transfer { payee, amount, reference } | Request::Purchase { payee, amount, reference, .. } => {
                 let details = TransferDetails { memo: parse_memo(reference)?, ..TransferDetails::default() };
@@ -236,6 +242,11 @@ impl Engine {
     }
 
     fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
+        if !self.has_ledger()
+            && let Some(id) = self.catch_up.find_trusted_account(key)
+        {
+            return Ok(id);
+        }
         let id = self.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))?;
         if self.ledger.is_archived(id) { Err(Unprepared::Archived(vec![id])) } else { Ok(id) }
     }

@@ -1,5 +1,6 @@
 //! Tests that need cloned devices or hundreds of members. Fault tests are in `huddle-bench/tests/recovery`.
 
+mod arrivals;
 mod confirmations;
 mod conflicts;
 mod departures;
