@@ -164,6 +164,12 @@ fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
             view.missing_account_count
         ));
     }
+    if view.missing_sale_count > 0 {
+        lines.push(format!(
+            "INCOMPLETE: this node has not fetched {} sales, which this file alone does not settle. Save it again in range of the other staff.",
+            view.missing_sale_count
+        ));
+    }
     lines.join("\n")
 }
 

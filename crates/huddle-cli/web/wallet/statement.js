@@ -76,6 +76,8 @@ export function openStatementDialog(group) {
       ...createSection("Balances", createBalanceRows(group, statement)),
       missingCount > 0 &&
         createElement("small", {}, `This device lacks ${formatCount(missingCount, "archived account")}.`),
+      (statement.missing_sale_count ?? 0) > 0 &&
+        createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
       createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
       ...(await createEarlierStatementControls(group)),
     ];

@@ -32,7 +32,7 @@ impl Engine {
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
         self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
-        let view = self.export_durable_state(Self::build_statement_view)?;
+        let view = self.export_durable_state(|engine| engine.build_statement_view(true))?;
         if self.is_caught_up() || view.log_length == self.report.head.length {
             return Ok(view);
         }
@@ -40,7 +40,11 @@ impl Engine {
             Some(None) => Err(Error::NotCaughtUp),
             Some(Some(retained)) if retained.log_length < view.log_length => {
                 let is_stall = self.ledger.genesis().get_takings_account().is_some();
-                Ok(if is_stall { StatementView { file: view.file, ..retained } } else { retained })
+                Ok(if is_stall {
+                    StatementView { file: view.file, missing_sale_count: view.missing_sale_count, ..retained }
+                } else {
+                    retained
+                })
             }
             _ => Ok(view),
         }
@@ -49,15 +53,35 @@ impl Engine {
     /// Keeps the statement of a returning node, before its first input can extend the ledger.
     pub(super) fn retain_reported_statement(&mut self) {
         if !self.is_caught_up() && self.report.retained_statement.is_none() {
-            let view = self.export_durable_state(Self::build_statement_view);
+            // A stall's retained `file` is never returned, and its sales would make each wake take linear time.
+            let view = self.export_durable_state(|engine| engine.build_statement_view(false));
             self.report.retained_statement = Some(view.ok());
         }
     }
 
-    fn build_statement_view(&mut self) -> Result<StatementView> {
+    /// Adds the held sale requests to `statement`. Returns how many requests are not held.
+    fn add_sale_requests(&self, statement: &mut Statement) -> StoreResult<u64> {
+        let certified_length = self.get_certified_length();
+        let positions = self.ledger.sales().iter_applied_sales().map(|sale| sale.position);
+        let positions = Vec::from_iter(positions.take_while(|&position| position < certified_length));
+        let mut missing_count = positions.len();
+        for batch in positions.chunks(PageQuery::MAX_LIMIT) {
+            let records =
+                self.store.read_held_records(batch[0]..batch[batch.len() - 1] + 1, Direction::Ascending, usize::MAX)?;
+            let records = Vec::from_iter(records.into_iter().map(|(_, record)| record));
+            missing_count = missing_count.saturating_sub(statement.add_sale_requests(&records));
+        }
+        Ok(missing_count as u64)
+    }
+
+    fn build_statement_view(&mut self, has_sales: bool) -> Result<StatementView> {
         let log_length = self.ledger.log().length();
         let archived_accounts = self.store.list_archived_accounts()?;
-        let mut statement = self.build_statement(&archived_accounts)?;
+        let (mut statement, mut missing_sale_count) = (self.build_unindexed_statement(&archived_accounts)?, 0);
+        if has_sales {
+            statement = statement.with_sales_index(self.ledger.sales());
+            missing_sale_count = self.add_sale_requests(&mut statement)?;
+        }
         let has_debts = self.ledger.genesis().get_takings_account().is_none() || self.ledger.has_expenses();
         let mut debts = has_debts.then(|| GroupDebts::from_ledger(&self.ledger, &archived_accounts));
         // Former staff that has returned as a customer signs too.
@@ -66,7 +90,7 @@ impl Engine {
             statement = statement.sign_known_stalls(self.get_known_stalls(), exported_at_ms, &seed.to_secret_key());
         }
         let (accounts, missing_account_count) = statement.list_accounts(&self.ledger);
-        let clearing = Clearing::new(&accounts, Some(self.ledger.genesis().issuer));
+        let clearing = Clearing::from_ledger(&accounts, &self.ledger);
         // Backfill brings them too, but it is slow under load, and stops at a discard.
         if missing_account_count > 0 && !self.is_customer() {
             let ids = (0..(accounts.len() + missing_account_count) as u32).map(AccountId);
@@ -96,6 +120,7 @@ impl Engine {
             log_length,
             uncertified_entry_count: log_length - self.get_certified_length(),
             missing_account_count: missing_account_count as u64,
+            missing_sale_count,
             balances: balances.collect(),
             // A part of the balances would pair other payers and payees than the other members see.
             payments: if missing_account_count == 0 { payments.collect() } else { Vec::new() },
@@ -132,7 +157,10 @@ impl Engine {
         if position >= certified_length {
             receipt = Some(Receipt::from_tail(self.build_statement(&archived_accounts)?, position, record.clone()));
         } else if let Some(proof) = self.store.build_inclusion_proof(position, certified_length)? {
-            let statement = self.read_certified_statement(&archived_accounts)?.sign(&self.secret_key);
+            let statement = self
+                .read_certified_statement(&archived_accounts)?
+                .with_sales_index(self.ledger.sales())
+                .sign(&self.secret_key);
             receipt = Receipt::from_checkpoint(statement, (position, record.clone(), proof));
         }
         if let (None, Some(account)) = (&receipt, own_party) {
@@ -176,6 +204,11 @@ impl Engine {
 
     /// Returns the statement of the ledger's whole log.
     pub(super) fn build_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
+        Ok(self.build_unindexed_statement(archived_accounts)?.with_sales_index(self.ledger.sales()))
+    }
+
+    /// Like [`Self::build_statement`] without the sales index, which a stall's statement needs to verify.
+    fn build_unindexed_statement(&mut self, archived_accounts: &[ArchivedAccount]) -> Result<Statement> {
         if let Some(tail) = self.certification.durable_tail.clone() {
             let statement = self.read_certified_statement(archived_accounts)?;
             return Ok(statement.with_tail(tail, &self.ledger, archived_accounts).sign(&self.secret_key));

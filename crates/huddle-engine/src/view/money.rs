@@ -132,6 +132,10 @@ pub struct StatementView {
     /// Number of archived accounts that this node has not fetched. To pay their funds too, settlement needs another
     /// member's copy.
     pub missing_account_count: u64,
+    /// Number of a stall's sales whose signed requests this node has not fetched. To pay those too, settlement needs a
+    /// later statement, or another staff device's.
+    #[serde(default)]
+    pub missing_sale_count: u64,
     /// By account id.
     pub balances: Vec<AccountBalance>,
     /// The payments outside the ledger that clear every `net`, as `huddle settle` lists them. Empty while

@@ -1,5 +1,7 @@
 //! Purchases by customers that hold no ledger, from their first frame to their receipt.
 
+mod staff;
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Config, Engine, NewGroup, Phase, Request};
+use huddle_engine::{Config, Engine, NewGroup, PageQuery, Phase, Request};
 use huddle_store::MemoryDisk;
 use huddle_types::{Currency, KeySeed, Medium, SecretKey, TopUp, VendorIdentity};
 
@@ -193,4 +193,39 @@ fn roster_grows_only_with_four_staff_devices_that_are_present_together() {
     }
     network.run_without_devices(&[1, 3], 60);
     assert_eq!(network.list_ordering_voters(2, &[1, 3]), [0, 2, 4, 5]);
+}
+
+#[test]
+fn rejected_refund_has_the_same_order_number_before_and_after_backfill() {
+    let mut network = open_stall();
+    let (now, operator) = (network.now, SecretKey::from_seed([1; 32]));
+    let payer = &mut network.devices[2].engine;
+    let top_up = TopUp::issue(payer.get_status(now).group_id, derive_key(2).get_public_key(), 500, 1, &operator);
+    payer.submit(now, "top-up".parse().unwrap(), Request::TopUp { top_up }).unwrap();
+    // A newcomer fetches the first records at once.
+    (0..200).for_each(|index| network.complete_transfer(2, &format!("sale-{index}"), 0, 1));
+    network.complete_transfer(2, "private", 1, 7);
+    let position = network.devices[2].engine.get_submission(&"private".parse().unwrap()).unwrap().position.unwrap();
+    network.complete_transfer(1, "spent", 2, 7);
+    network.run_for(Duration::from_secs(10));
+
+    network.start_member();
+    network.wait_until(3, |engine| engine.get_log_head().length > position);
+    let (id, request) =
+        ("refund".parse().unwrap(), Request::Refund { position, amount: None, reference: String::new() });
+    network.devices[1].engine.submit(network.now, "refund".parse().unwrap(), request).unwrap();
+    network.wait_until(1, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    let refund_position = network.devices[1].engine.get_submission(&id).unwrap().position.unwrap();
+    let read_entry = |engine: &Engine, cursor| {
+        engine
+            .read_log(PageQuery { cursor, limit: 1, is_descending: false })
+            .ok()
+            .and_then(|mut page| page.entries.pop())
+    };
+    network.wait_until(3, |engine| read_entry(engine, refund_position).is_some());
+    let refund = read_entry(&network.devices[3].engine, refund_position).unwrap();
+    assert_eq!((refund.reason.as_deref(), refund.refunded_position), (Some("insufficient_funds"), Some(position)));
+    assert_eq!(read_entry(&network.devices[3].engine, position), None);
+    network.wait_until(3, |engine| read_entry(engine, position).is_some());
+    assert_eq!(read_entry(&network.devices[3].engine, refund_position), Some(refund));
 }
