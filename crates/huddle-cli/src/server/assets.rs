@@ -47,6 +47,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/states.js",
     "wallet/tickets.js",
     "wallet/top-up.js",
+    "wallet/visit.js",
     "wallet/wallet.css",
 ];
 

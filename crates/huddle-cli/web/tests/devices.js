@@ -200,17 +200,24 @@ export async function formGroup(context, names, transport) {
  * @param {TestContext} context
  * @param {string[]} ticketValues The tickets of the customer, who has not visited the stall.
  * @param {string[]} currencyOptions
+ * @param {boolean} hasLedger Whether `code` makes the customer join the stall.
  * @returns {Promise<{till: Device, customer: Device, code: string, addDevice: () => Promise<Device>,
  *   issueCode: (...options: string[]) => Promise<string>}>}
  */
-export async function openStall(context, ticketValues = ["50"], currencyOptions = []) {
+export async function openStall(context, ticketValues = ["50"], currencyOptions = [], hasLedger = true) {
   const [transport, { issueCode }] = [await startRadio("--loss=0"), await createIssuer()];
   const addDevice = () => Device.createDevice(context, transport);
   const [till, customer] = [await addDevice(), await addDevice()];
   await till.runLine(`stall open ${await issueCode("vendor", "Tacos", "--draw-limit=100", ...currencyOptions)}`);
   const tickets = await Promise.all(ticketValues.map((value) => issueCode("ticket", value, ...currencyOptions)));
   for (const ticket of tickets) await customer.runLine(`ticket add ${ticket}`);
-  return { till, customer, code: await till.runLine("invite --stall"), addDevice, issueCode };
+  return {
+    till,
+    customer,
+    code: await till.runLine(`invite --stall --with-ledger=${hasLedger}`),
+    addDevice,
+    issueCode,
+  };
 }
 
 /**

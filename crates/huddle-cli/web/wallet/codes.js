@@ -26,7 +26,7 @@ const SCANNER_TEXTS = {
 export function scanCode(purpose, ticketKey) {
   const submissionId = crypto.randomUUID();
   openScanner(SCANNER_TEXTS[purpose], async (code) => {
-    const kind = /huddle-(invite|price|ticket|replacement|vendor|topup|block):/.exec(
+    const kind = /huddle-(invite|stall|price|ticket|replacement|vendor|topup|block):/.exec(
       code.replace(/\s/g, "").toLowerCase(),
     )?.[1];
     if (!kind) throw new Error(`This is not a Huddle code. ${SCANNER_TEXTS[purpose].hint}`);

@@ -6,6 +6,7 @@ import { completeRefundedAmount, EntryFeed } from "./entry-feed.js";
 import { renderQrCode } from "./qr-code.js";
 import { getState } from "./states.js";
 import { fetchTickets, sumRemainders } from "./tickets.js";
+import { fetchPurchases } from "./visit.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Submission } from "./states.js" */
@@ -15,6 +16,8 @@ import { fetchTickets, sumRemainders } from "./tickets.js";
 export const POLL_INTERVAL_MS = 2000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 export const MAX_PAGE_SIZE = 1000;
+/** `AccountLabel::NO_ACCOUNT`: a customer that holds no ledger. Its key is that of its first ticket. */
+const NO_ACCOUNT_ID = 2 ** 32 - 1;
 const STREAM_LOCK = "huddle-stream";
 const ENDED_PHASES = ["left", "expelled", "dissolved", "halted", "archived", "join_withdrawn"];
 
@@ -86,6 +89,8 @@ export class Group extends EventTarget {
   unconfirmedIds = new Set();
   /** @type {Schemas["EntryView"][]} The sales that arrived after their deadline, and are neither accepted nor refunded. */
   lateSales = [];
+  /** @type {Schemas["PurchaseView"][]} The latest purchases at a visited stall, newest first. */
+  purchases = [];
   /** @type {Schemas["ForkProofView"][]} */
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
@@ -120,8 +125,9 @@ export class Group extends EventTarget {
    */
   async followUpdates(signal, onError) {
     void this.#shareStream(signal);
-    // A member that has left fetches later refunds only on request.
-    if (this.status.phase === "left") await this.sendCommand("wake").catch(onError);
+    // A member that has left and a stall's customer fetch later refunds only on request.
+    if (this.status.is_visit ? !this.initialSubmission : this.status.phase === "left")
+      await this.sendCommand("wake").catch(onError);
     while (!signal.aborted) {
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(
@@ -187,6 +193,7 @@ export class Group extends EventTarget {
     await this.#loadMembers();
     this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
+    if (this.status.is_visit) this.purchases = await fetchPurchases(this.status.group_id);
     this.ticketList = await fetchTickets(this.status.settings);
     await this.#loadReferences();
     if (this.isStaff()) await this.#loadStall();
@@ -375,13 +382,14 @@ export class Group extends EventTarget {
 
   /**
    * Returns the display name, with the account id unless the name is unique and cannot be mistaken for such a label.
-   * @param {{id: number, name: string} | null | undefined} account
+   * @param {{id: number, name: string, key?: string | null} | null | undefined} account
    * @returns {string}
    */
   formatAccount(account) {
     if (!account) return "a former member";
     const { stall, settings } = this.status;
     if (stall && account.id === 0 && (stall.vendor || !account.name)) return settings.name ?? "";
+    if (account.id === NO_ACCOUNT_ID) return `Customer ${account.name || (account.key?.slice(0, 6) ?? "")}`;
     if (stall && !account.name) return `Customer ${account.id}`;
     /** @type {(name: string) => string} */
     const normalizeName = (name) =>

@@ -23,6 +23,14 @@ const STORE_NOTICE_TITLES = {
   store_replaced: "Another device votes for you",
 };
 
+/** @type {Notice} */
+const ONLY_COPY_NOTICE = {
+  tone: "neutral",
+  icon: "warning",
+  title: "Only this device has the sales",
+  text: "If it is lost, you are paid only for saved statements and customers’ receipts. Add a second staff device.",
+};
+
 /** @type {Partial<Record<Schemas["Phase"], Notice>>} */
 const PHASE_NOTICES = {
   joining: {
@@ -116,6 +124,8 @@ export function describeCondition(group) {
       : "It takes no more payments.";
     return { tone: "neutral", icon: "lock", title: "This stall is closed", text };
   }
+  if (phase === "left" && group.status.is_visit)
+    return { tone: "neutral", icon: "lock", title: "You left this stall", text: "Scan its code to pay here again." };
   if (phase === "asleep" && group.isNeededForQuorum()) {
     const text = "The group is too small to go on without this device. Every payment waits until you wake up.";
     return { tone: "pending", icon: "moon", title: "Asleep", text };
@@ -161,6 +171,7 @@ export function createNotices(group) {
       }),
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
+    status.holds_only_copy && group.isOpen() ? createNotice(ONLY_COPY_NOTICE) : undefined,
     createWithdrawalNotice(group),
     createVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),

@@ -21,6 +21,7 @@ import {
 } from "./stall.js";
 import { openDissolveForm, openStatementDialog } from "./statement.js";
 import { openTopUpDialog } from "./top-up.js";
+import { createVisitCards, removeVisit } from "./visit.js";
 
 /** @import { Group } from "./group.js" */
 
@@ -43,7 +44,10 @@ export function renderGroup(group) {
   updateChildren("notices", [...createLateSaleNotices(group), ...createNotices(group)]);
   updateChildren("stall-code", createStallCode(group));
   updateChildren("balance", isCustomer ? createRemainder(group) : createBalance(group));
-  updateChildren("purchase", [isCustomer && createPurchaseCard(group)]);
+  updateChildren(
+    "purchase",
+    group.status.is_visit ? createVisitCards(group) : [isCustomer && createPurchaseCard(group)],
+  );
   updateChildren("actions", createActions(group));
   updateChildren("requests", group.isOpen() ? group.requests.map((request) => createRequestRow(group, request)) : []);
   updateChildren("sales", group.isStaff() ? createSalesRows(group) : []);
@@ -133,7 +137,7 @@ function createDetails(group) {
   const takings = group.isStaff() ? group.members.find(({ key }) => key === status.stall?.till) : undefined;
   const values = {
     Takings: takings && group.formatMoney(takings.balance),
-    "This device": formatCode(status.phase),
+    "This device": !status.is_visit && formatCode(status.phase),
     "Credit limit": !status.stall && group.formatMoney(status.settings.credit_limit ?? 0),
     "Final entries": isMember && String(status.log_head.length),
     "Log root": isMember && status.log_head.root.slice(0, 16),
@@ -150,9 +154,15 @@ function createDetails(group) {
     canAct && status.phase !== "asleep" && createButton("Go to sleep", () => openSleepForm(group)),
     group.isVendorStaff() && !group.replacement && createButton("Reopen on this device", () => openReopenForm(group)),
     canAct && group.isStaff() && createButton("Block a lost ticket", () => scanCode("block")),
-    group.isOpen() && !isTill && createButton("Leave the group", () => openLeaveForm(group), "danger"),
+    group.isOpen() &&
+      !isTill &&
+      !status.is_visit &&
+      createButton("Leave the group", () => openLeaveForm(group), "danger"),
     canAct && createButton(dissolveLabel, () => runAction(dissolveLabel, () => openDissolveForm(group)), "danger"),
+    status.is_visit &&
+      createButton("Remove from the list", () => runAction("Remove the stall", () => removeVisit(group))),
     group.hasEnded() &&
+      !status.is_visit &&
       createButton(
         "Delete from this device",
         () => openDeleteForm(status.group_id, isMember && createStatementButton()),

@@ -17,6 +17,7 @@ import { showGroup } from "./navigation.js";
 import { createAmountField, getPayment } from "./payments.js";
 import { createStateBadge, describeReason } from "./states.js";
 import { checkFunds, createTicketNotices, fetchTickets, sumRemainders, waitForCurrentBalance } from "./tickets.js";
+import { findEarlierPurchase, findPaidPrice } from "./visit.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -50,9 +51,14 @@ export async function openPurchaseForm(code, preview, ticket) {
   const groupPath = `/v1/groups/${preview.group_id}`;
   /** @type {(amount: number) => Schemas["Request"]} The stall is the only payee, so a comparison ignores its key. */
   const buildRequest = (amount) => ({ purchase: { payee: "", amount } });
+  /** @type {Schemas["Status"] | undefined} */
+  const status = await fetchOptionalJson(groupPath);
+  const isVisit = preview.is_customer_code && (status?.is_visit ?? true);
   const findPaidCode = async () => {
     if (!price) return undefined;
-    return findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference).catch(
+    if (isVisit) return findPaidPrice(preview);
+    return findAppliedAttempt(groupPath, buildRequest(price), (entry) => entry.reference === reference).then(
+      (attempt) => attempt?.entry,
       (error) => {
         // `findEarlierAttempt` asks about an incomplete history.
         if (isIncompleteHistoryError(error)) return undefined;
@@ -78,8 +84,8 @@ export async function openPurchaseForm(code, preview, ticket) {
   const mayHaveCredits = Boolean(balance) && list.tickets.length > 0;
   const notices = createTicketNotices(list);
   const title = "Pay a stall";
-  if (knownSale?.entry) {
-    openDialog(title, createPaidCodeNotice(knownSale.entry));
+  if (knownSale) {
+    openDialog(title, createPaidCodeNotice(knownSale));
     return;
   }
   const name = createElement("strong", {}, settings.name);
@@ -101,7 +107,7 @@ export async function openPurchaseForm(code, preview, ticket) {
   if (!price) field.append(hint);
   const priceText = price ? formatMoney(price, settings) : "";
   const warning = "Anyone can give a stall this name. Pay only if the code is on the vendor’s own screen.";
-  const attempts = new FormAttempts(groupPath, { otherStallPaths: await listOtherStallPaths(preview) });
+  const attempts = new FormAttempts(groupPath, { otherStallPaths: isVisit ? [] : await listOtherStallPaths(preview) });
   const fields = [
     createElement("div", { class: "order" }, name, createVerificationBadge(isVerified)),
     !isVerified && createNotice({ tone: "pending", icon: "warning", title: "Check who you pay", text: warning }),
@@ -116,15 +122,21 @@ export async function openPurchaseForm(code, preview, ticket) {
   };
   /** @type {(amount: number) => Promise<Schemas["SubmissionView"]>} */
   const submitPurchase = async (amount) => {
+    let isFurtherOrder = false;
     if (!(await attempts.resolveLastAttempt())) {
-      const earlier = await attempts.findEarlierAttempt(buildRequest(amount), joinStall);
-      const sale = (await findPaidCode())?.entry;
+      const earlier = await (isVisit
+        ? findEarlierPurchase(preview, amount)
+        : attempts.findEarlierAttempt(buildRequest(amount), joinStall));
+      const sale = await findPaidCode();
       if (sale)
         throw new Error(`You already paid this as order ${sale.order_number}. For another, ask for a new code.`);
-      // A new submission would also be paid if the pending one became final just before the node got it.
-      if (earlier && !earlier.entry && getPayment(earlier.submission.request)?.reference === (reference ?? "")) {
+      if (earlier && !earlier.entry) {
         await fetchJson("POST", `${groupPath}/wake`);
-        return earlier.submission;
+        // A new submission would also be paid if the pending one became final just before the node got it. Without a price
+        // code only the user knows whether it is a second order, which the node pays beside the first only at a visited stall.
+        const isSameCode = getPayment(earlier.submission.request)?.reference === (reference ?? "");
+        if (isSameCode && (price || !isVisit)) return earlier.submission;
+        isFurtherOrder = Boolean(isVisit);
       }
       attempts.checkRepeat(earlier);
       await checkCurrentFunds(amount).catch(async (error) => {
@@ -135,7 +147,14 @@ export async function openPurchaseForm(code, preview, ticket) {
     }
     /** @type {Schemas["GroupSubmission"]} */
     const result = await attempts.sendAttempt((id) =>
-      fetchJson("POST", "/v1/stall-payments", { id, code, amount, ticket, is_new_id: true }),
+      fetchJson("POST", "/v1/stall-payments", {
+        id,
+        code,
+        amount,
+        ticket,
+        is_new_id: true,
+        is_further_order: isFurtherOrder,
+      }),
     );
     return result.submission;
   };
@@ -278,14 +297,15 @@ export function createPurchaseCard(group) {
  * @param {State} state
  * @param {number | null} [amount]
  * @param {string | null} [reason]
+ * @param {boolean} mayHoldValue False if the purchase is known to be unsigned.
  * @returns {HTMLElement | undefined}
  */
-function createUnpaidCard(group, state, amount, reason) {
+export function createUnpaidCard(group, state, amount, reason, mayHoldValue = true) {
   if (state === "applied") return undefined;
   const isPending = state === "pending";
   const isOutOfRange = group.status.needed_voter_count > 0 || group.status.phase === "leaving";
   const pendingText = isOutOfRange
-    ? `The stall is not answering, and the payment may still complete. ${HELD_VALUE_TEXT}`
+    ? `The stall is not answering, and the payment may still complete. ${mayHoldValue ? HELD_VALUE_TEXT : ""}`
     : "Stay near the stall. The payment is not final, but it may still complete.";
   const text = isPending ? pendingText : describeReason(reason);
   return createElement(
@@ -295,7 +315,9 @@ function createUnpaidCard(group, state, amount, reason) {
     createElement("strong", {}, group.formatMoney(amount ?? 0)),
     createStateBadge(state),
     createElement("p", {}, text),
-    isPending && group.status.phase !== "leaving" && createButton("Leave this stall", () => openLeaveStallForm(group)),
+    isPending &&
+      !["leaving", "left"].includes(group.status.phase) &&
+      createButton("Leave this stall", () => openLeaveStallForm(group)),
   );
 }
 

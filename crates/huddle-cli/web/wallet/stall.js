@@ -86,7 +86,10 @@ function createLateSaleNotice(group, sale, isCovered = false) {
  * @returns {Promise<void>}
  */
 export function openStallCodeDialog(code) {
-  const hint = "You can print it. Whoever has it can read this stall’s record.";
+  const warning = code.startsWith("huddle-stall:")
+    ? "It holds no secret."
+    : "Whoever has it can read this stall’s record.";
+  const hint = `You can print it. ${warning}`;
   return loadDialog("Stall code", () => createCodeDisplay("Stall code", code, hint));
 }
 

@@ -20,6 +20,7 @@ const STATE_BADGES = {
 /** @type {Record<string, string>} The reasons whose code does not say what to do. */
 const REASON_TEXTS = {
   dissolved: "The group was closed first. Nothing was paid.",
+  never_ordered: "The stall was closed first, or takes no more payments from this ticket. Nothing was paid.",
   draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
   already_paid: "The earlier attempt was paid, so this one was not.",
   earlier_purchase_applied: "An earlier purchase was paid in the meantime. If you want this one too, pay again.",

@@ -76,6 +76,9 @@ pub struct CodePreview {
     pub stall: Option<StallView>,
     /// Whether the code is reusable and admits only ticket holders.
     pub is_stall_code: bool,
+    /// Whether its holder pays without joining the group.
+    #[serde(default)]
+    pub is_customer_code: bool,
     /// Whether the issuer of one of this device's tickets signed the group's name. Anyone can be an issuer, so a
     /// signature by another proves nothing.
     pub is_verified: bool,

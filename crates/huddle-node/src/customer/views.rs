@@ -8,9 +8,7 @@ use huddle_engine::{
     PurchaseState, PurchaseView, Request, StallView, Status, SubmissionId, SubmissionState, SubmissionView,
     TicketStore, WaitReason, format_order_number,
 };
-use huddle_types::{
-    Amount, Genesis, GroupId, Hash, PaymentSource, Position, Rejection, SaleReceipt, SaleResult, SecretKey,
-};
+use huddle_types::{Amount, Genesis, GroupId, Hash, PaymentSource, Position, SaleReceipt, SaleResult, SecretKey};
 
 use super::funds::Funds;
 use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
@@ -33,17 +31,18 @@ pub(crate) struct VisitReader<'a> {
     pub(super) may_lack_purchases: bool,
 }
 
-/// Returns why `record`, a purchase at the stall of `visit`, is not paid.
-fn get_reason(record: &PurchaseRecord, visit: &VisitRecord) -> Option<String> {
+/// The stall signs no cause with that result.
+const NEVER_ORDERED_MESSAGE: &str =
+    "the stall was closed first, or refuses further requests with this ticket; nothing was paid";
+
+/// Returns why `record` is not paid.
+fn get_reason(record: &PurchaseRecord) -> Option<String> {
     let reason = match record.progress {
-        Progress::Withdrawn { reason, .. } => reason,
-        Progress::Answered { result: SaleResult::NeverOrdered, .. } if visit.state == VisitState::Open => {
-            Rejection::TicketVisitLimit
-        }
-        Progress::Answered { result: SaleResult::NeverOrdered, .. } => Rejection::Dissolved,
-        _ => record.get_outcome()?.1?,
+        Progress::Withdrawn { reason, .. } => reason.get_code(),
+        Progress::Answered { result: SaleResult::NeverOrdered, .. } => "never_ordered",
+        _ => record.get_outcome()?.1?.get_code(),
     };
-    Some(reason.get_code().to_owned())
+    Some(reason.to_owned())
 }
 
 fn get_refunded_amount(record: &PurchaseRecord) -> Option<Amount> {
@@ -185,7 +184,7 @@ impl VisitReader<'_> {
     }
 
     fn build_submission_view(&self, record: &PurchaseRecord) -> SubmissionView {
-        let (outcome, reason) = (record.get_outcome(), get_reason(record, self.visit));
+        let (outcome, reason) = (record.get_outcome(), get_reason(record));
         SubmissionView {
             state: match (outcome, record.get_result()) {
                 (Some((_, None)), _) => SubmissionState::Applied,
@@ -196,6 +195,8 @@ impl VisitReader<'_> {
             is_withdrawn: matches!(record.progress, Progress::Withdrawn { .. }),
             position: outcome.map(|(position, _)| position),
             failed_at_ms: (outcome.is_none() && reason.is_some()).then(|| get_time_ms(record)),
+            failure_message: (record.get_result() == Some(SaleResult::NeverOrdered))
+                .then(|| NEVER_ORDERED_MESSAGE.to_owned()),
             waiting_for: (record.progress == Progress::Unsigned).then_some(WaitReason::GroupResponse),
             reason,
             ..build_pending_view(&record.id, record.order.request.clone())
@@ -253,7 +254,7 @@ impl VisitReader<'_> {
     }
 
     fn build_entry(&self, position: Position, record: &PurchaseRecord) -> EntryView {
-        let (key, reason) = (Some(self.device_key.get_public_key()), get_reason(record, self.visit));
+        let (key, reason) = (Some(self.device_key.get_public_key()), get_reason(record));
         EntryView {
             position,
             unix_time_ms: get_time_ms(record),
@@ -319,7 +320,7 @@ fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &Purchase
         position: record.get_outcome().map(|(position, _)| position),
         order_number: get_order_number(record),
         refunded_amount: get_refunded_amount(record).unwrap_or(0),
-        reason: get_reason(record, visit),
+        reason: get_reason(record),
     }
 }
 

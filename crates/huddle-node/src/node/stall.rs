@@ -135,6 +135,7 @@ impl Node {
             settings: genesis.into(),
             stall: StallView::from_genesis(genesis),
             is_stall_code: code.is_stall_code(),
+            is_customer_code: matches!(code, ScannedCode::Customer(_)),
             is_verified: genesis.extension.vendor.is_some() && !tickets.is_empty(),
             price: code.get_price().map(|price| price.amount),
             price_reference: code.get_price().map(|price| price.reference.to_string()),
