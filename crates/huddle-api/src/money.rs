@@ -1,6 +1,8 @@
 //! The messages and requests for tickets, top-ups, payment requests, statements, receipts and exports.
 
-use huddle_engine::{PaymentRequestView, Request, StatementView, SubmissionId, SubmissionView, TicketView};
+use huddle_engine::{
+    DebtsView, PaymentRequestView, Request, StatementView, Status, SubmissionId, SubmissionView, TicketView,
+};
 use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
@@ -211,6 +213,16 @@ impl GroupClient {
     /// Returns the open payment requests to or from this account.
     pub async fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
         fetch_json(self.build_request(Method::GET, "/requests")).await
+    }
+
+    /// Returns who owes whom over this group and the others of its lineage.
+    pub async fn get_debts(&self) -> Result<DebtsView> {
+        fetch_json(self.build_request(Method::GET, "/debts")).await
+    }
+
+    /// Continues this group in a new one, enters the pending entries again, and returns the new group's status.
+    pub async fn continue_group(&self) -> Result<Status> {
+        fetch_json(self.build_request(Method::POST, "/continue")).await
     }
 
     /// Returns the statement of every final entry.

@@ -125,6 +125,19 @@ impl HuddleNode {
         self.0.retire_device().map_err(convert_error)
     }
 
+    /// Returns who owes whom over the group and those that it continues or that continue it, with the open shares of
+    /// expenses. It includes the pending entries that this device holds, and is then marked as provisional.
+    pub fn get_debts(&self, group_id: GroupId) -> Result<huddle_engine::DebtsView> {
+        self.0.get_group(group_id).and_then(|group| self.0.get_debts(&group)).map_err(convert_error)
+    }
+
+    /// Continues a kitty in a new group, without its quorum, and enters this account's pending entries again. If this
+    /// device has already founded or joined a continuation, it returns the latest.
+    pub fn continue_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
+        let group = self.0.get_group(group_id).and_then(|group| self.0.continue_group(&group));
+        group.map(HuddleGroup).map_err(convert_error)
+    }
+
     /// Returns the group with `group_id`.
     pub fn get_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
         self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)

@@ -35,11 +35,17 @@ fn has_ended(status: &Status) -> bool {
     matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved | Phase::Archived)
 }
 
+/// Returns whether the device has given up joining the group, or was refused.
+fn has_ended_join(status: &Status) -> bool {
+    status.phase == Phase::JoinWithdrawn || status.fault.as_ref().is_some_and(|fault| fault.code == "join_rejected")
+}
+
 fn is_till(status: &Status) -> bool {
     status.stall.as_ref().is_some_and(|stall| stall.till == status.key)
 }
 
-/// Lists the `groups` that `selector` may mean. Only its id selects a stall that another has replaced. Another till's
+/// Lists the `groups` that `selector` may mean. Only its id selects a group that another continues or replaces.
+/// Another till's
 /// stall does not replace a running one that this device founded or took over, which may still take payments. A
 /// visited stall is the default only on a device that takes part in no group.
 fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
@@ -52,6 +58,7 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
             |other: &&Status| has_same_vendor(status, other) && (is_till(other) || !is_own_stall || has_ended(status));
         let mut stalls = successors.iter().copied().filter(can_replace).flat_map(|other| &other.stall);
         stalls.any(|stall| stall.previous_group == Some(status.group_id))
+            || groups.iter().any(|other| other.continues_group(status) && !has_ended_join(other))
     };
     let is_active = |status: &&Status| !has_ended(status) && !is_replaced(status);
     let active = Vec::from_iter(groups.iter().filter(is_active));

@@ -1,9 +1,10 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{Participant, PaymentRequestView, Request};
+use huddle_engine::{Guest, MemberState, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
+use super::debts::warn_if_pending_earlier;
 use super::format::{format_code, format_label, format_table};
 use super::output::build_error;
 use super::submission::SubmitOptions;
@@ -42,10 +43,10 @@ impl RequestCommand {
     }
 }
 
-/// Split an expense that you paid, and ask the others for their shares
+/// Record an expense that you paid; the others owe their shares unless they decline
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  huddle split 86,40 --memo Groceries\n  huddle split 30 Ann Ben Cy --weights 2,1,1"
+    after_help = "Examples:\n  huddle split 86,40 --memo Groceries\n  huddle split 30 Ann Ben Cy --weights 2,1,1\n  huddle split 45 --guest Dora"
 )]
 pub struct SplitCommand {
     /// The expense in major units
@@ -53,7 +54,10 @@ pub struct SplitCommand {
     total: String,
     /// The name, @id or key of each member who bears a share, you included [default: every member except customers]
     members: Vec<String>,
-    /// The relative size of each listed member's share [default: equal]
+    /// A person without the app who bears a share; repeat the option for several
+    #[arg(long = "guest", value_name = "NAME")]
+    guests: Vec<String>,
+    /// The relative size of each listed member's share, and then of each guest's [default: equal]
     #[arg(long, value_delimiter = ',', requires = "members")]
     weights: Vec<u32>,
     #[command(flatten)]
@@ -63,21 +67,34 @@ pub struct SplitCommand {
 impl SplitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        let (total, participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
+        let (total, mut participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
+        warn_if_pending_earlier(&group, total).await?;
         if participants.is_empty() {
             group.fetch_latest_joins().await?;
         }
+        if participants.is_empty() && !self.guests.is_empty() {
+            let members = group.client.list_accounts().await?.accounts.into_iter();
+            let open = members.filter(|member| matches!(member.state, MemberState::Voter | MemberState::Suspended));
+            participants.extend(open.map(|member| Participant { account: member.key, weight: 1 }));
+        }
+        let weights = self.weights.iter().skip(participants.len()).copied().chain(std::iter::repeat(1));
+        let guests = Vec::from_iter(self.guests.into_iter().zip(weights).map(|(name, weight)| Guest { name, weight }));
         let (request, among) = match (participants.len(), self.options.memo) {
+            (count, reference) if !guests.is_empty() => {
+                let among = (count + guests.len()).to_string();
+                (Request::SplitWithGuests { total, participants, guests, reference }, among)
+            }
             (0, reference) => (Request::SplitAmongAll { total, reference }, "all members".to_owned()),
             (count, reference) => (Request::Split { total, participants, reference }, count.to_string()),
         };
-        let description = format!("request to split {} among {among}", group.currency.format_money(total));
+        let description = format!("split of {} among {among}", group.currency.format_money(total));
         self.options.submit.submit_request(&group, &request, &description).await
     }
 
     async fn resolve_participants(&self, group: &GroupContext) -> Result<Vec<Participant>> {
-        if !self.weights.is_empty() && self.weights.len() != self.members.len() {
-            let message = format!("--weights has {} values for {} members", self.weights.len(), self.members.len());
+        let count = self.members.len() + self.guests.len();
+        if !self.weights.is_empty() && self.weights.len() != count {
+            let message = format!("--weights has {} values for {count} members and guests", self.weights.len());
             return Err(build_error("invalid_argument", message));
         }
         let mut keys = Vec::new();
@@ -86,6 +103,31 @@ impl SplitCommand {
         }
         let weights = self.weights.iter().copied().chain(std::iter::repeat(1));
         Ok(keys.into_iter().zip(weights).map(|(account, weight)| Participant { account, weight }).collect())
+    }
+}
+
+/// Record that you gave cash to a member, which lowers what you owe
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  huddle repay Ann 20")]
+pub struct RepayCommand {
+    /// The recipient's name, @id or key
+    recipient: String,
+    /// The amount in major units
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    #[command(flatten)]
+    options: MemoOptions,
+}
+
+impl RepayCommand {
+    pub async fn run(self, context: &Context) -> Result<()> {
+        let group = context.connect_group().await?;
+        let (account, total) = (group.resolve_member(&self.recipient).await?, group.parse_amount(&self.amount)?);
+        warn_if_pending_earlier(&group, total).await?;
+        let participants = vec![Participant { account, weight: 1 }];
+        let request = Request::Split { total, participants, reference: self.options.memo };
+        let description = format!("cash repayment of {} to {}", group.currency.format_money(total), self.recipient);
+        self.options.submit.submit_request(&group, &request, &description).await
     }
 }
 
@@ -134,6 +176,11 @@ pub async fn list_requests(context: &Context, position: Option<u64>) -> Result<(
     let rows = (view.shares.iter()).map(|share| {
         [format_label(&share.debtor), group.currency.format_money(share.amount), format_code(&share.state)]
     });
+    let rows = rows.chain(
+        view.guest_shares
+            .iter()
+            .map(|share| [share.debtor.name.clone(), group.currency.format_money(share.amount), "guest".to_owned()]),
+    );
     let (payee, total) = (format_label(&view.payee), group.currency.format_money(view.total.unwrap_or_default()));
     let title = format!("Request {position} by {payee}, {total} in total. {}", view.reference);
     context

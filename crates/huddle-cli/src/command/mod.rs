@@ -1,6 +1,7 @@
 //! The command line. Each subcommand is a struct of its arguments with a `run` method.
 
 mod context;
+mod debts;
 mod files;
 mod format;
 mod group_selection;
@@ -77,6 +78,12 @@ enum Command {
     TopUp(ticket::TopUpCommand),
     Request(kitty::RequestCommand),
     Split(kitty::SplitCommand),
+    Repay(kitty::RepayCommand),
+    Debts(debts::DebtsCommand),
+    CancelExpense(debts::CancelExpenseCommand),
+    /// Continue a kitty that has lost its quorum in a new group, and enter your pending entries again
+    #[command(after_help = "Example:\n  huddle continue\n  huddle invite")]
+    Continue,
     /// List the open payment requests to or from you, or show one request with the state of each share
     #[command(after_help = "Examples:\n  huddle requests --json\n  huddle requests 42")]
     Requests {
@@ -207,6 +214,10 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::TopUp(command) => command.run(context).await,
         Command::Request(command) => command.run(context).await,
         Command::Split(command) => command.run(context).await,
+        Command::Repay(command) => command.run(context).await,
+        Command::Debts(command) => command.run(context).await,
+        Command::CancelExpense(command) => command.run(context).await,
+        Command::Continue => debts::continue_group(context).await,
         Command::Refund(command) => command.run(context).await,
         Command::Statement(command) => command.run(context).await,
         Command::Receipt(command) => command.run(context).await,

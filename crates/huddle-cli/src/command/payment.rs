@@ -4,6 +4,7 @@ use anyhow::Result;
 use huddle_engine::Request;
 
 use super::context::Context;
+use super::debts::{warn_if_pending_earlier, warn_if_share_is_open};
 use super::format::format_money;
 use super::submission::SubmitOptions;
 
@@ -27,8 +28,10 @@ impl PayCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let amount = group.parse_amount(&self.amount)?;
-        let request =
-            Request::Transfer { payee: group.resolve_member(&self.payee).await?, amount, reference: self.memo };
+        let payee = group.resolve_member(&self.payee).await?;
+        warn_if_share_is_open(&group, &payee).await?;
+        warn_if_pending_earlier(&group, amount).await?;
+        let request = Request::Transfer { payee, amount, reference: self.memo };
         let description = format!("{} to {}", format_money(&group.currency, amount), self.payee);
         self.submit.submit_request(&group, &request, &description).await
     }

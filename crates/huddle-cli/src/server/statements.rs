@@ -1,8 +1,9 @@
-//! Routes for open payment requests, statements and receipts.
+//! Routes for open payment requests, debts, continuations, statements and receipts.
 
+use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use huddle_engine::{Engine, PaymentRequestView, StatementView};
+use huddle_engine::{DebtsView, Engine, PaymentRequestView, StatementView, Status};
 use huddle_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -14,6 +15,8 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(list_payment_requests))
         .routes(routes!(get_payment_request))
+        .routes(routes!(get_debts))
+        .routes(routes!(continue_group))
         .routes(routes!(export_statement))
         .routes(routes!(export_receipt))
         .routes(routes!(export_conflict_proof))
@@ -24,6 +27,27 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     responses((status = OK, body = Vec<PaymentRequestView>)))]
 async fn list_payment_requests(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<PaymentRequestView>>> {
     Ok(Json(if group.is_visit() { Vec::new() } else { group.read(|engine, _| engine.list_payment_requests())? }))
+}
+
+/// Get who owes whom, with the open shares of expenses
+///
+/// It sums this group and those on the device that it continues or that continue it. It includes every member's pending
+/// entries that the node holds, and `is_provisional` is then true. It needs no contact with the group.
+#[utoipa::path(get, path = "/v1/groups/{group_id}/debts", tag = "group", params(GroupPath),
+    responses((status = OK, body = DebtsView)))]
+async fn get_debts(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<DebtsView>> {
+    Ok(Json(node.get_debts(&group)?))
+}
+
+/// Continue this kitty in a new group, and enter this account's pending entries again
+///
+/// It needs no quorum. If the device has already founded or joined a continuation, this returns the latest. Each entry
+/// counts once toward who owes whom, even if this group regains its quorum.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/continue", tag = "group", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn continue_group(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
+    let result = tokio::task::spawn_blocking(move || node.continue_group(&group)).await;
+    Ok(Json(result.expect("continuing a group does not panic")?.get_status()?))
 }
 
 /// Get the final balances, who pays whom, and the file that proves them

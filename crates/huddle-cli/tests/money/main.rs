@@ -11,6 +11,7 @@ mod festival;
 mod full_disk;
 mod intent;
 mod issuing;
+mod kitties;
 mod moved_ids;
 mod operator_files;
 mod partial_views;
