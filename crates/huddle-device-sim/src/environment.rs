@@ -96,6 +96,13 @@ impl Transport for SimulatedEnvironment {
         Ok(())
     }
 
+    fn send_visit_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
+        if self.scheduler.update_process(self.device_id, |process, _| process.has_crashed) == Some(false) {
+            self.scheduler.lock_state().customer_frames.push((self.device_id, group_id, transmit.payload.clone()));
+        }
+        self.send_frame(group_id, transmit)
+    }
+
     fn receive_frames(&self, _: &mut FrameHandler) {
         unreachable!("the scheduler passes frames to `Device::handle_frames`");
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_engine::Phase;
-use huddle_node::Node;
+use huddle_engine::{Phase, Status};
+use huddle_node::{Group, Node};
 use rand::RngExt;
 
 use crate::actions::membership::{join_group_as, request_dissolution};
@@ -13,6 +13,8 @@ use crate::oracles::convergence::{self, GroupState, get_group_state};
 use crate::world::World;
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(180);
+/// A customer without a ledger stops asking a silent stall, until its user asks again.
+const VISIT_INTERVAL: Duration = Duration::from_secs(30);
 const DISSOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn heal_world(world: &mut World) {
@@ -41,7 +43,12 @@ pub fn heal_world(world: &mut World) {
 
 /// Lets time pass until every group has converged, and reports a violation at the timeout.
 fn wait_for_convergence(world: &mut World) {
+    let mut next_visit = world.scheduler.get_time() + VISIT_INTERVAL;
     let has_converged = |world: &mut World| {
+        if world.scheduler.get_time() >= next_visit {
+            next_visit += VISIT_INTERVAL;
+            wake_visits(world, |status| status.pending_count > 0);
+        }
         confirm_devices(world);
         convergence::find_divergence(world).is_none()
     };
@@ -49,6 +56,16 @@ fn wait_for_convergence(world: &mut World) {
         && let Some(message) = convergence::find_divergence(world)
     {
         world.report_violation("convergence", message);
+    }
+}
+
+/// Has each customer without a ledger ask again at the stalls whose status satisfies `is_selected`.
+pub fn wake_visits(world: &mut World, is_selected: impl Fn(&Status) -> bool) {
+    for device in Vec::from_iter(world.users.iter().map(|user| user.device)) {
+        for (group, _) in world.list_statuses(device).into_iter().filter(|(_, each)| each.is_visit && is_selected(each))
+        {
+            world.call_group(device, "wake", group, Group::wake);
+        }
     }
 }
 

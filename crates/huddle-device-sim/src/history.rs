@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
+use huddle_types::PublicKey;
 
+use crate::oracles::requests::SentRequests;
 use crate::world::{DeviceId, GroupIndex, UserId};
 
 /// A payment or refund under one id, however often and wherever its user has sent it.
@@ -88,6 +90,9 @@ pub struct History {
     pub deletions: BTreeSet<(DeviceId, GroupIndex)>,
     /// The groups of which a user has deleted an unconfirmed copy.
     pub groups_with_lost_copy: BTreeSet<GroupIndex>,
+    /// The keys of the tickets that two users have added to their devices.
+    pub cloned_tickets: BTreeSet<PublicKey>,
+    pub sent_requests: SentRequests,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }
 

@@ -1,17 +1,19 @@
 //! Reads every device as a client that polls would, and passes what it sees to the oracles.
 
-use huddle_engine::{Engine, EntryPage, PageQuery, Status, SubmissionView};
-use huddle_node::Node;
+use huddle_engine::{EntryPage, PageQuery, Status, SubmissionState, SubmissionView};
+use huddle_node::{Group, Node};
 
 use crate::oracles;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
 pub fn observe_devices(world: &mut World) {
+    oracles::requests::check_sent_frames(world);
     for device in 0..world.devices.len() {
         if world.devices[device].node.is_none() {
             world.history.observations.retain(|&(id, _), _| id != device);
         }
-        for group in world.query_node(device, Node::list_groups).unwrap_or_default() {
+        let list_groups = |node: &Node| [node.list_groups(), node.list_visited_stalls()].concat();
+        for group in world.query_node(device, list_groups).unwrap_or_default() {
             match world.query_node(device, |_| group.get_status()) {
                 Some(Ok(status)) => observe_group(world, device, &status),
                 Some(Err(error)) => world.report_violation("availability", format_args!("device{device}: {error}")),
@@ -30,6 +32,7 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
             founder: status.key,
             stall_code: None,
+            customer_code: None,
             invite: None,
             member_devices: Default::default(),
             intact_members: Default::default(),
@@ -47,7 +50,7 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
         known_group.member_devices.insert(device);
         known_group.intact_members.extend((world.users[user].device == device).then_some(user));
     }
-    if status.epoch > known_group.roster.0 {
+    if status.epoch > known_group.roster.0 && !status.is_visit {
         known_group.roster = (status.epoch, status.voters.clone());
     }
     let text = describe_status(world, status);
@@ -65,8 +68,7 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
         let submission = &world.history.submissions[index];
         if submission.user == world.devices[device].owner
             && submission.answers.contains_key(&group)
-            && let Some(result) = world
-                .query_group(device, group, |each| each.read(|engine, _| Ok(engine.get_submission(&submission.id))))
+            && let Some(result) = world.query_group(device, group, |each| Ok(each.get_submission(&submission.id)))
         {
             match result {
                 Ok(view) => record_answer(world, device, group, index, &view),
@@ -88,14 +90,15 @@ pub fn describe_status(world: &World, status: &Status) -> String {
 }
 
 fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
-    let read_page = |cursor, read: fn(&Engine, PageQuery) -> huddle_engine::Result<EntryPage>| {
+    let read_page = |cursor, read: fn(&Group, PageQuery) -> huddle_node::Result<EntryPage>| {
         let query = PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false };
-        let page = world.query_group(device, group, |each| each.read(|engine, _| read(engine, query)));
+        let page = world.query_group(device, group, |each| read(each, query));
         page.map_or((cursor, Vec::new()), |page| (page.next_cursor, page.entries))
     };
     let observation = &world.history.observations[&(device, group)];
-    let (log_cursor, log_entries) = read_page(observation.log_cursor, Engine::read_log);
-    let (history_cursor, own_entries) = read_page(observation.history_cursor.max(log_cursor), Engine::read_history);
+    let (log_cursor, log_entries) =
+        read_page(observation.log_cursor, |each, query| each.read(|engine, _| engine.read_log(query)));
+    let (history_cursor, own_entries) = read_page(observation.history_cursor.max(log_cursor), Group::read_history);
     let observation = world.history.observations.entry((device, group)).or_default();
     (observation.log_cursor, observation.history_cursor) = (log_cursor, history_cursor);
     for entry in log_entries.into_iter().chain(own_entries) {
@@ -117,5 +120,10 @@ pub fn record_answer(world: &mut World, device: DeviceId, group: GroupIndex, ind
         let (device_name, group_name) = (world.format_device(device), world.format_group(group));
         world.trace(format_args!("  {device_name} in {group_name}: {} is {text}", view.id));
         oracles::finality::check_answer(world, device, group, index, view);
+        if view.state != SubmissionState::Pending
+            && world.query_group(device, group, |each| Ok(each.is_visit())) == Some(true)
+        {
+            oracles::receipts::check_answer(world, device, group, view);
+        }
     }
 }

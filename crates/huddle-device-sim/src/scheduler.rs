@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_node::{Device, Frame, Job};
 use huddle_radio::{Delivery, Placement, Radio};
-use huddle_types::{Instant, PeerId};
+use huddle_types::{GroupId, Instant, PeerId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::disk::save_crash_image;
@@ -46,6 +46,8 @@ pub struct State {
     pub radio: Radio,
     /// By [`DeviceId`]; `None` while the device is off.
     pub processes: Vec<Option<Process>>,
+    /// The datagrams that devices have sent as customers without a ledger, until the oracles read them.
+    pub customer_frames: Vec<(DeviceId, GroupId, Vec<u8>)>,
     /// The device whose code is running.
     active_device: Option<DeviceId>,
 }
@@ -87,7 +89,13 @@ pub struct Scheduler(Mutex<State>);
 
 impl Scheduler {
     pub fn new(radio: Radio) -> Self {
-        Self(Mutex::new(State { now: Instant::default(), radio, processes: Vec::new(), active_device: None }))
+        Self(Mutex::new(State {
+            now: Instant::default(),
+            radio,
+            processes: Vec::new(),
+            customer_frames: Vec::new(),
+            active_device: None,
+        }))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {

@@ -66,7 +66,11 @@ pub fn populate_world(world: &mut World) {
     let customer_count = if has_kitty { world.rng.random_range(2..=4) } else { world.rng.random_range(1..=3) };
     let customers = Vec::from_iter((0..customer_count).map(|_| add_user(world, None)));
     if has_stalls {
-        customers.iter().for_each(|&user| _ = tickets::issue_ticket(world, user));
+        let light_ratio = [1.0, 1.0, 1.0, 0.5, 0.0][world.rng.random_range(0..5)];
+        for &user in &customers {
+            world.users[user].is_light = world.rng.random_bool(light_ratio);
+            tickets::issue_ticket(world, user);
+        }
     }
     if has_kitty {
         let settings = GroupSettings { credit_limit: 5000, ..GroupSettings::default() };
@@ -83,7 +87,7 @@ fn add_user(world: &mut World, vendor: Option<VendorId>) -> UserId {
     let device = world.add_device(world.users.len());
     world.start_device(device, None);
     let key = world.query_node(device, Node::get_public_key).expect("the device is on");
-    world.users.push(User { key, device, vendor, tickets: Vec::new(), has_lost_store: false });
+    world.users.push(User { key, device, vendor, is_light: false, tickets: Vec::new(), has_lost_store: false });
     world.users.len() - 1
 }
 
@@ -93,7 +97,7 @@ fn add_vendor(world: &mut World) {
     let (name, seed) =
         (Name::parse_required(&format!("vendor{vendor}")).expect("the name is valid"), KeySeed(world.rng.random()));
     world.vendors.push(VendorIdentity::issue(name, get_currency(), Genesis::DEFAULT_DRAW_LIMIT, seed, &world.issuer));
-    let staff_count = [1, 1, 2, 2, 3, 4][world.rng.random_range(0..if vendor == 0 { 6 } else { 4 })];
+    let staff_count = [1, 1, 2, 2, 3, 4, 4][world.rng.random_range(0..if vendor == 0 { 7 } else { 4 })];
     let staff = Vec::from_iter((0..staff_count).map(|_| add_user(world, Some(vendor))));
     let group = stalls::open_stall_as(world, staff[0]).expect("cannot open the first stall");
     add_members(world, group, &staff[1..]);

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use huddle_engine::Status;
 use huddle_node::{Device, Group, Node};
-use huddle_types::{BearerTicket, GroupId, Instant, Invite, PublicKey, SecretKey, VendorIdentity, Verifier};
+use huddle_types::{
+    BearerTicket, CustomerCode, GroupId, Instant, Invite, PublicKey, SecretKey, VendorIdentity, Verifier,
+};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -36,6 +38,8 @@ pub struct User {
     pub device: DeviceId,
     /// The vendor of whose staff the user is. Everyone else is a customer.
     pub vendor: Option<VendorId>,
+    /// Whether the user scans the codes with which a customer pays without a ledger, and not those that make it join.
+    pub is_light: bool,
     /// Each ticket that was issued to the user, with the only device to which the user adds it.
     pub tickets: Vec<(BearerTicket, DeviceId)>,
     /// Whether a fault has taken or rolled back the user's data directory.
@@ -55,8 +59,9 @@ pub struct KnownGroup {
     /// `None` for a kitty.
     pub vendor: Option<VendorId>,
     pub founder: PublicKey,
-    /// The code with which customers pay.
+    /// The codes with which customers join and pay, and with which they pay without a ledger.
     pub stall_code: Option<Invite>,
+    pub customer_code: Option<CustomerCode>,
     /// The latest invite, which may be used.
     pub invite: Option<Invite>,
     /// The users that have founded it or asked to join it, other than customers.
@@ -67,6 +72,13 @@ pub struct KnownGroup {
     pub intact_members: BTreeSet<UserId>,
     /// The latest roster that a device has shown, with its epoch.
     pub roster: (u64, Vec<PublicKey>),
+}
+
+impl KnownGroup {
+    /// Returns whether every customer can pay here. A crash may have kept the staff from printing a code.
+    pub fn has_codes(&self) -> bool {
+        self.stall_code.is_some() && self.customer_code.is_some()
+    }
 }
 
 type Repair = Box<dyn FnOnce(&mut World)>;
@@ -109,6 +121,11 @@ impl World {
             self.trace(format_args!("VIOLATION of {oracle}: {message}"));
             self.report.violations.insert(oracle, message.to_string());
         }
+    }
+
+    /// Returns whether `user` holds a ticket that another user holds too. No promise about its value applies then.
+    pub fn has_cloned_ticket(&self, user: UserId) -> bool {
+        self.users[user].tickets.iter().any(|(bearer, _)| self.history.cloned_tickets.contains(&bearer.ticket.key))
     }
 
     /// Returns the name of `device` in traces, such as `user2/device5`.

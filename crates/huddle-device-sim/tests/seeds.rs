@@ -8,6 +8,7 @@ const SEED_COUNT: u64 = 64;
 /// The seeds must reach each of these, or else they show little.
 const REQUIRED_COUNTS: &[&str] = &[
     "answer.applied.ok",
+    "answer.rejected.draw_overlap",
     "answer.repeated_on_other_device",
     "call.buy.crashed",
     "call.delete.ok",
@@ -19,10 +20,14 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.intent.join",
     "checked.intent.leave",
     "checked.late_refund",
+    "checked.receipt.one_voter",
+    "checked.receipt.several_voters",
     "checked.reissue.exact",
     "checked.reissue.refused",
     "checked.settlement.exact",
     "checked.settlement.exit_3",
+    "checked.settlement.receipt_beyond_statement",
+    "checked.silence",
     "checked.tickets.exact",
     "checked.withdrawal",
     "fault.crash_at_sync",
@@ -40,6 +45,7 @@ const REQUIRED_COUNTS: &[&str] = &[
     "repeat.paid.at_other_stall",
     "repeat.paid.on_other_device",
     "repeat.unpaid.on_other_device",
+    "request.resent",
 ];
 
 #[test]

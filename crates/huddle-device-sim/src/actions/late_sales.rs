@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Request};
-use huddle_types::PaymentCode;
+use huddle_engine::{Engine, Request, ScannedCode};
 use rand::RngExt;
 
 use super::payments::send_submission_with_id;
@@ -14,11 +13,10 @@ use crate::world::World;
 
 /// Staff show a price code, and a customer pays it. The seller often loses contact in between.
 pub fn pay_price_code(world: &mut World) -> Option<()> {
-    let (_, seller, group) =
-        world.choose_membership(|group, status| group.stall_code.is_some() && !status.is_customer)?;
+    let (_, seller, group) = world.choose_membership(|group, status| group.has_codes() && !status.is_customer)?;
     let amount = world.rng.random_range(1..900);
     let view = world.call_group(seller, "create_price_code", group, |each| each.create_price_code(amount))?.ok()?;
-    let payee = view.code.parse::<PaymentCode>().expect("the code is valid").invite.genesis.founder;
+    let payee = ScannedCode::parse(&view.code).expect("the code is valid").get_genesis().founder;
     if world.rng.random_bool(0.6) {
         let delay = world.choose_duration(0..200);
         world.schedule_repair(delay, move |world| disconnect_temporarily(world, seller));

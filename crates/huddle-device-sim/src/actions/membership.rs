@@ -1,6 +1,6 @@
 //! Joins, leaves, dissolves and deletes groups.
 
-use huddle_engine::{Engine, Phase, Request, Status};
+use huddle_engine::{Phase, Request, Status};
 use huddle_node::Group;
 use huddle_types::Invite;
 use rand::RngExt;
@@ -65,9 +65,10 @@ pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Opti
 pub fn leave_group(world: &mut World) -> Option<()> {
     let (user, device, group) = world.choose_membership(|_, status| !has_ended(status))?;
     world.history.intents.remove(&(user, group));
-    let leave = |group: &Group| group.update(Engine::leave).and_then(|()| group.get_status());
+    let leave = |group: &Group| group.leave().and_then(|()| group.get_status());
     // A withdrawn join says nothing about an account that the key has opened elsewhere.
-    if world.call_group(device, "leave", group, leave)?.ok()?.phase != Phase::JoinWithdrawn {
+    let status = world.call_group(device, "leave", group, leave)?.ok()?;
+    if status.phase != Phase::JoinWithdrawn && !status.is_visit {
         world.history.intents.insert((user, group), (Intent::Leave, false));
     }
     Some(())

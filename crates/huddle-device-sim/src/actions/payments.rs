@@ -1,7 +1,7 @@
 //! Purchases, transfers, refunds, and their repetition under the same id.
 
-use huddle_engine::{Phase, Request, Status, SubmissionId, SubmissionState};
-use huddle_node::PurchaseOptions;
+use huddle_engine::{Phase, Request, ScannedCode, Status, SubmissionId, SubmissionState};
+use huddle_node::{Group, PurchaseOptions};
 use rand::RngExt;
 
 use super::{membership, stalls, tickets};
@@ -16,11 +16,13 @@ pub fn buy(world: &mut World) -> Option<()> {
     let payee = world.groups[group].stall_code.as_ref()?.genesis.founder;
     let (amount, timeout_s) = (world.rng.random_range(1..900), world.choose([Some(5), Some(15), None])?);
     tickets::ensure_ticket(world, user);
+    let mut keys = world.users[user].tickets.iter().map(|(bearer, _)| bearer.ticket.key);
+    let ticket = keys.find(|key| world.history.cloned_tickets.contains(key)).filter(|_| world.rng.random_bool(0.7));
     send_new_submission(world, user, group, |reference| Request::Purchase {
         payee,
         amount,
         reference,
-        ticket: None,
+        ticket,
         timeout_s,
     })
 }
@@ -46,6 +48,12 @@ pub fn refund(world: &mut World) -> Option<()> {
     let (position, paid_amount) = world.choose(payments)?;
     let amount = world.rng.random_bool(0.5).then(|| world.rng.random_range(1..=paid_amount));
     send_new_submission(world, user, group, |reference| Request::Refund { position, amount, reference })
+}
+
+/// A customer without a ledger asks a stall again for its results and refunds.
+pub fn revisit_stall(world: &mut World) -> Option<()> {
+    let (_, device, group) = world.choose_membership(|_, status| status.is_visit)?;
+    world.call_group(device, "wake", group, Group::wake).map(drop)
 }
 
 /// Sends some of a user's ids again, at times to another stall of the same vendor.
@@ -141,12 +149,16 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
         Request::Refund { position, amount, .. } => ("refund", format!("{amount:?} of position {position}")),
         request => ("submit", format!("{request:?}")),
     };
-    let (arguments, code) =
-        (format!("{id} in {}: {details}", world.format_group(group)), world.groups[group].stall_code.clone());
+    let arguments = format!("{id} in {}: {details}", world.format_group(group));
+    let code: Option<ScannedCode> = match world.users[user].is_light {
+        true => world.groups[group].customer_code.clone().map(Into::into),
+        false => world.groups[group].stall_code.clone().map(Into::into),
+    };
+    let is_further_order = world.users[user].is_light && world.rng.random_bool(0.3);
     let result = world.call_node(device, name, arguments, |node| match (request, code) {
         (Request::Purchase { amount, reference, ticket, timeout_s, .. }, Some(code)) => {
-            let options = PurchaseOptions { ticket, timeout_s, ..PurchaseOptions::default() };
-            node.pay_stall_with_options(&code, &format!("user{user}"), id, amount, reference, options)
+            let options = PurchaseOptions { ticket, timeout_s, is_new_id: false, is_further_order };
+            node.pay_code(&code, &format!("user{user}"), id, amount, reference, options)
         }
         (request, _) => node.get_group(group_id)?.submit(id, request),
     });

@@ -38,15 +38,28 @@ fn publish_stall(
     if world.groups[group].stall_code.is_none() {
         world.groups[group].stall_code =
             world.call_group(device, "create_stall_code", group, Group::create_stall_code)?.ok();
+        create_customer_code(world, device, group);
         create_invite(world, group);
     }
     Some(group)
 }
 
+/// Staff print the code again, so that it pins their present roster.
+pub fn reprint_customer_code(world: &mut World) -> Option<()> {
+    let (_, device, group) =
+        world.choose_membership(|group, status| group.stall_code.is_some() && !status.is_customer)?;
+    create_customer_code(world, device, group)
+}
+
+fn create_customer_code(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
+    let code = world.call_group(device, "create_customer_code", group, Group::create_customer_code)?.ok()?;
+    world.groups[group].customer_code = Some(code);
+    Some(())
+}
+
 /// Chooses a stall of `vendor` that has a code: usually the latest, but customers also keep old codes.
 pub fn choose_stall(world: &mut World, vendor: VendorId) -> Option<GroupIndex> {
-    let has_code =
-        |&group: &GroupIndex| world.groups[group].vendor == Some(vendor) && world.groups[group].stall_code.is_some();
+    let has_code = |&group: &GroupIndex| world.groups[group].vendor == Some(vendor) && world.groups[group].has_codes();
     let stalls = Vec::from_iter((0..world.groups.len()).filter(has_code));
     if world.rng.random_bool(0.55) { stalls.last().copied() } else { world.choose(stalls) }
 }

@@ -12,6 +12,19 @@ pub fn add_ticket(world: &mut World) -> Option<()> {
     issue_ticket(world, user)
 }
 
+/// Two customers without a ledger add the same new ticket, and are then the only users who cheat.
+pub fn clone_ticket(world: &mut World) -> Option<()> {
+    let (user, _) = world.choose_user(|world, user| world.users[user].is_light)?;
+    let accomplice = world
+        .choose(Vec::from_iter((0..world.users.len()).filter(|&each| each != user && world.users[each].is_light)))?;
+    issue_ticket(world, user);
+    let (bearer, _) = world.users[user].tickets.last().expect("a ticket was just issued").clone();
+    world.history.cloned_tickets.insert(bearer.ticket.key);
+    let device = world.users[accomplice].device;
+    world.users[accomplice].tickets.push((bearer, device));
+    ensure_ticket(world, accomplice)
+}
+
 pub fn issue_ticket(world: &mut World, user: UserId) -> Option<()> {
     let (value, seed) = (world.rng.random_range(500..6000), KeySeed(world.rng.random()));
     let (bearer, device) = (BearerTicket::issue(get_currency(), value, seed, &world.issuer), world.users[user].device);

@@ -1,6 +1,8 @@
 //! Processes that are killed, crash between two writes, or sleep, and clocks that step.
 
-use huddle_engine::Engine;
+use std::pin::pin;
+use std::task::{Context, Waker};
+
 use huddle_node::Node;
 use rand::RngExt;
 
@@ -73,8 +75,8 @@ pub fn suspend_device(world: &mut World) -> Option<()> {
 
 pub fn enter_background(world: &mut World) -> Option<()> {
     let (_, device) = world.choose_user(|_, _| true)?;
-    // `Node::enter_background` does the same, and then waits.
-    let request_sleep = |node: &Node| node.list_groups().iter().for_each(|group| _ = group.update(Engine::sleep));
+    // The first poll gives the notices, and the later ones would only wait.
+    let request_sleep = |node: &Node| _ = pin!(node.enter_background()).poll(&mut Context::from_waker(Waker::noop()));
     world.call_node(device, "enter_background", "", |node| Ok(()).inspect(|()| request_sleep(node)));
     let duration = choose_fault_duration(world);
     world.schedule_repair(duration, move |world| {

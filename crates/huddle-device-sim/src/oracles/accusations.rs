@@ -1,4 +1,4 @@
-//! Every user is honest, so no device holds a proof against a key, and no group halts for a conflict.
+//! No device holds a proof against a key or against a ticket that is not cloned, and no group halts for a conflict.
 
 use huddle_engine::{Phase, Status};
 use huddle_node::Node;
@@ -26,7 +26,8 @@ pub fn check_status(world: &mut World, device: DeviceId, group: GroupIndex, stat
 
 pub fn check_proofs(world: &mut World) {
     for device in 0..world.devices.len() {
-        if let Some(proof) = world.query_node(device, Node::list_double_draw_proofs).unwrap_or_default().first() {
+        let proofs = world.query_node(device, Node::list_double_draw_proofs).unwrap_or_default();
+        if let Some(proof) = proofs.iter().find(|proof| !world.history.cloned_tickets.contains(&proof.ticket.key)) {
             world.report_violation(
                 ORACLE,
                 format_args!("device{device} has a double-draw proof of {}", proof.ticket.key),

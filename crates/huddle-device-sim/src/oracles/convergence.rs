@@ -65,22 +65,35 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     }
 }
 
-/// Returns whether a member can show the others that `group` is dissolved, and what its log holds.
-pub fn has_closing_member(world: &World, group: GroupIndex) -> bool {
-    let has_whole_log = |status: &Status| status.phase == Phase::Dissolved && status.missing_entry_count == 0;
-    list_statuses(world, group).iter().any(|(_, status)| !status.is_customer && has_whole_log(status))
+/// Returns whether the staff can show `device` that `group` is dissolved, and what its log holds. A device with a store needs
+/// one member's log, and a customer without a ledger needs the shares of a quorum.
+pub fn can_learn_closing_log(world: &World, device: DeviceId, group: GroupIndex) -> bool {
+    let mut staff = list_statuses(world, group);
+    staff.retain(|(_, status)| status.phase == Phase::Dissolved && !status.is_customer);
+    if world.query_group(device, group, |each| Ok(each.is_visit())) != Some(true) {
+        return staff.iter().any(|(_, status)| status.missing_entry_count == 0);
+    }
+    let is_intact_voter = |(device, status): &&(DeviceId, Status)| {
+        let user = world.devices[*device].owner;
+        status.voters.contains(&status.key)
+            && !world.users[user].has_lost_store
+            && !world.history.deletions.contains(&(*device, group))
+    };
+    staff.first().is_some_and(|(_, status)| staff.iter().filter(is_intact_voter).count() >= status.quorum as usize)
 }
 
 /// Describes the first device that has not converged.
 pub fn find_divergence(world: &World) -> Option<String> {
     (0..world.groups.len()).find_map(|group| {
         let (state, statuses) = (get_group_state(world, group), list_statuses(world, group));
-        let is_served = state == GroupState::Dissolved && has_closing_member(world, group);
         statuses.into_iter().find_map(|(device, status)| {
             let problem = match state {
                 GroupState::Running => find_problem(world, group, &status),
-                _ => (is_served && status.pending_count > 0 && status.phase != Phase::Halted)
-                    .then_some("has pending submissions after the dissolution"),
+                GroupState::Dissolved if status.pending_count > 0 && status.phase != Phase::Halted => {
+                    can_learn_closing_log(world, device, group)
+                        .then_some("has pending submissions after the dissolution")
+                }
+                _ => None,
             }?;
             let (device_name, group_name) = (world.format_device(device), world.format_group(group));
             Some(format!("{device_name} in {group_name} {problem}: {}", describe_status(world, &status)))

@@ -1,7 +1,7 @@
 //! An id executes at most once, over all stalls of a vendor, and exactly where an answer says so.
 //! A withdrawn id does not execute unless its user sends it from another device.
 
-use huddle_engine::{EntryResult, SubmissionState};
+use huddle_engine::{AccountLabel, EntryResult, EntryView, SubmissionState};
 
 use crate::history::{History, Submission};
 use crate::world::World;
@@ -26,6 +26,17 @@ fn find_violation(history: &History, submission: &Submission) -> Option<String> 
         && executions.iter().any(|(group, _)| *group == submission.group)
     {
         return Some(format!("{id} read withdrawn, and was applied at (group, position) {executions:?}"));
+    }
+    for &group in submission.answers.keys() {
+        let is_sale_result = |entry: &&EntryView| {
+            entry.account.as_ref().is_some_and(|account| account.id == AccountLabel::NO_ACCOUNT)
+                && entry.reference == id.as_str()
+                && entry.reason.as_deref() != Some("repeated_id")
+        };
+        let positions = Vec::from_iter(history.iter_entries(group).filter(is_sale_result).map(|entry| entry.position));
+        if positions.len() > 1 {
+            return Some(format!("{id} has results other than repeated_id at {positions:?} of group {group}"));
+        }
     }
     for (&group, answer) in &submission.answers {
         let Some(answer) = answer else { continue };

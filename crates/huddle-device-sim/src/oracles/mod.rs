@@ -7,7 +7,10 @@ pub mod finality;
 pub mod last_copy;
 pub mod late_sales;
 mod membership;
+pub mod receipts;
+pub mod requests;
 mod settlement;
+mod silence;
 mod tickets;
 
 use crate::world::World;
@@ -17,6 +20,7 @@ pub fn check_final_state(world: &mut World) {
     late_sales::wait_for_refunds(world);
     convergence::count_outcomes(world);
     membership::check_intents(world);
+    silence::check_idle_customers(world);
     crate::healing::close_stalls(world);
     executions::check_executions(world);
     late_sales::check_refunds(world);

@@ -1,28 +1,34 @@
 //! `settle` pays each vendor its true sales and leaves each customer the rest, or exits with 3. `reissue` likewise finds
 //! the true remainder, or refuses.
 //!
+//! Even with that status, it pays each sale whose receipt it has, unless it withholds the stall.
+//!
 //! No settlement can notice a stall that none of the devices which hand in a vendor's statement has heard of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::SubmissionState;
-use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
+use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
 use huddle_settlement::{Settlement, Terms, Vendor, compute_remainder, settle};
+use huddle_types::SaleResult;
 use rand::RngExt;
 
 use super::accusations;
 use super::tickets::{sum_issued_value, sum_sales};
 use crate::actions::stalls::export_statement;
 use crate::history::{History, Submission};
-use crate::world::{GroupIndex, UserId, World};
+use crate::world::{GroupIndex, UserId, VendorId, World};
 
 const ORACLE: &str = "settlement";
 
 /// What the operator has collected.
 #[derive(Default)]
 struct Collection {
+    /// They include `receipts`.
     statements: Vec<VerifiedStatement>,
+    /// Those of the customers without a ledger.
+    receipts: Vec<VerifiedSaleReceipt>,
     /// The stalls that the statements must account for, besides their own.
     known_stalls: BTreeSet<GroupIndex>,
 }
@@ -37,6 +43,7 @@ impl Collection {
 
     fn add_collection(&mut self, other: &Self) {
         self.statements.extend_from_slice(&other.statements);
+        self.receipts.extend_from_slice(&other.receipts);
         self.known_stalls.extend(&other.known_stalls);
     }
 }
@@ -45,7 +52,16 @@ fn collect_files(world: &mut World, user: UserId) -> Collection {
     let (device, mut collection) = (world.users[user].device, Collection::default());
     let evidence = world.query_node(device, Node::list_ticket_evidence).and_then(Result::ok);
     evidence.unwrap_or_default().values().for_each(|file| collection.add_file(world, file));
-    for (group, _) in world.list_statuses(device) {
+    let is_returned_only = world.rng.random_bool(0.3);
+    let receipts = world.query_node(device, |node| node.list_sale_receipts(is_returned_only)).and_then(Result::ok);
+    for receipt in receipts.unwrap_or_default() {
+        match VerifiedSaleReceipt::verify(receipt, &*world.verifier) {
+            Ok(receipt) => collection.receipts.push(receipt),
+            Err(error) => world.report_violation(ORACLE, format_args!("a receipt does not verify: {error}")),
+        }
+    }
+    collection.statements.extend(collection.receipts.iter().cloned().map(VerifiedSaleReceipt::into_statement));
+    for (group, _) in world.list_statuses(device).into_iter().filter(|(_, status)| !status.is_visit) {
         let vendor = world.groups[group].vendor;
         let Some(file) = vendor.and_then(|_| export_statement(world, device, group)) else { continue };
         collection.add_file(world, &file);
@@ -80,6 +96,7 @@ pub fn check_settlements(world: &mut World) {
 }
 
 fn build_terms(world: &World) -> Terms {
+    let tickets = world.users.iter().flat_map(|user| &user.tickets);
     Terms {
         issuer: Some(world.issuer.get_public_key()),
         vendors: world
@@ -87,17 +104,14 @@ fn build_terms(world: &World) -> Terms {
             .iter()
             .map(|vendor| Vendor { key: vendor.get_key(), name: vendor.name.clone() })
             .collect(),
-        issued_tickets: world
-            .users
-            .iter()
-            .flat_map(|user| &user.tickets)
-            .map(|(bearer, _)| bearer.ticket.clone())
+        issued_tickets: BTreeMap::from_iter(tickets.map(|(bearer, _)| (bearer.ticket.key, bearer.ticket.clone())))
+            .into_values()
             .collect(),
         ..Terms::default()
     }
 }
 
-fn check_collection(world: &mut World, Collection { statements, mut known_stalls }: Collection) {
+fn check_collection(world: &mut World, Collection { statements, receipts, mut known_stalls }: Collection) {
     let mut log_lengths = BTreeMap::new();
     for statement in &statements {
         let group = world.groups.iter().position(|group| group.id == *statement.group()).expect("the group is known");
@@ -119,6 +133,50 @@ fn check_collection(world: &mut World, Collection { statements, mut known_stalls
     world.count(if is_complete { "checked.settlement.exact" } else { "checked.settlement.exit_3" });
     if is_complete {
         check_amounts(world, &settlement, &known_stalls);
+    } else {
+        check_receipt_payouts(world, &settlement, &receipts, &log_lengths);
+    }
+}
+
+fn sum_payouts(world: &World, settlement: &Settlement, vendor: VendorId) -> i128 {
+    let payouts = settlement.currencies.iter().flat_map(|book| &book.payouts);
+    payouts.filter(|payout| payout.key == world.vendors[vendor].get_key()).map(|payout| payout.amount).sum()
+}
+
+/// A vendor gets at least what is left of the sales in `receipts` after all their refunds.
+fn check_receipt_payouts(
+    world: &mut World,
+    settlement: &Settlement,
+    receipts: &[VerifiedSaleReceipt],
+    log_lengths: &BTreeMap<GroupIndex, u64>,
+) {
+    let mut sales = BTreeMap::new();
+    for verified in receipts {
+        let terms = &verified.receipt.request.terms;
+        let is_cloned = terms.draws.iter().any(|draw| world.history.cloned_tickets.contains(draw.source.get_key()));
+        let is_withheld = settlement.withheld_groups.iter().any(|withheld| withheld.group == verified.group);
+        if let (SaleResult::Applied { position, .. }, false) = (verified.result, is_cloned || is_withheld) {
+            let group = world.groups.iter().position(|group| group.id == verified.group).expect("the group is known");
+            sales.insert((group, position), i128::from(terms.get_amount()));
+        }
+    }
+    if sales.keys().any(|&(group, position)| position >= log_lengths[&group]) {
+        world.count("checked.settlement.receipt_beyond_statement");
+    }
+    for (group, refund) in world.history.iter_applied_transfers() {
+        let sale = refund.refunded_position.and_then(|position| sales.get_mut(&(group, position)));
+        sale.into_iter().for_each(|amount| *amount -= i128::from(refund.amount.unwrap_or(0)));
+    }
+    for vendor in 0..world.vendors.len() {
+        let own_sales = sales.iter().filter(|((group, _), _)| world.groups[*group].vendor == Some(vendor));
+        let (proven, paid) =
+            (own_sales.map(|(_, amount)| amount).sum::<i128>(), sum_payouts(world, settlement, vendor));
+        if paid < proven {
+            world.report_violation(
+                ORACLE,
+                format_args!("receipts prove {proven} for vendor{vendor}, who is paid {paid}"),
+            );
+        }
     }
 }
 
@@ -142,7 +200,9 @@ fn check_honesty(world: &mut World, settlement: &Settlement) {
         );
     }
     for ticket in settlement.currencies.iter().flat_map(|book| &book.tickets) {
-        if ticket.proof.is_some() {
+        if ticket.proof.is_some() && world.history.cloned_tickets.contains(&ticket.key) {
+            world.count("checked.settlement.double_draw");
+        } else if ticket.proof.is_some() {
             world.report_violation(
                 accusations::ORACLE,
                 format_args!("settlement has a double-draw proof of {}", ticket.key),
@@ -159,8 +219,7 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
     let book = settlement.currencies.first().expect("tickets were issued");
     for vendor in 0..world.vendors.len() {
         let sales = sum_sales(world, |group, _| world.groups[group].vendor == Some(vendor) && stalls.contains(&group));
-        let key = world.vendors[vendor].get_key();
-        let paid: i128 = book.payouts.iter().filter(|payout| payout.key == key).map(|payout| payout.amount).sum();
+        let paid = sum_payouts(world, settlement, vendor);
         if paid != sales {
             world.report_violation(
                 ORACLE,
@@ -168,7 +227,7 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
             );
         }
     }
-    for user in 0..world.users.len() {
+    for user in Vec::from_iter((0..world.users.len()).filter(|&user| !world.has_cloned_ticket(user))) {
         let is_own = |key| world.users[user].tickets.iter().any(|(bearer, _)| bearer.ticket.key == key);
         let leftover: i128 =
             book.tickets.iter().filter(|ticket| is_own(ticket.key)).map(|ticket| ticket.amounts.leftover).sum();
@@ -183,8 +242,10 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
 }
 
 fn check_remainders(world: &mut World, statements: &[VerifiedStatement], stalls: &BTreeSet<GroupIndex>) {
-    let customers = Vec::from_iter((0..world.users.len()).filter(|&user| !world.users[user].tickets.is_empty()));
-    let user = world.choose(customers).expect("tickets were issued");
+    let customers = Vec::from_iter(
+        (0..world.users.len()).filter(|&user| !world.users[user].tickets.is_empty() && !world.has_cloned_ticket(user)),
+    );
+    let Some(user) = world.choose(customers) else { return };
     let leftovers = world.users[user].tickets.iter().map(|(bearer, _)| {
         let remainder = compute_remainder(statements.to_vec(), build_terms(world), &bearer.ticket).ok()?;
         remainder.stale_sources.is_empty().then_some(i128::from(remainder.leftover))

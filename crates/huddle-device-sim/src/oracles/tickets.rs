@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_engine::{EntryView, HeldTicket};
 use huddle_node::{Group, Node};
 
-use super::convergence::{GroupState, get_group_state, has_closing_member};
+use super::convergence::{GroupState, can_learn_closing_log, get_group_state};
 use crate::history::History;
 use crate::world::{GroupIndex, UserId, World};
 
@@ -50,7 +50,8 @@ fn can_recover_all_value(world: &World, user: UserId) -> bool {
     let device = world.users[user].device;
     let held_count = world.query_node(device, Node::list_tickets).unwrap_or_default().len();
     let is_reachable = |group: GroupIndex| {
-        let is_served = get_group_state(world, group) == GroupState::Running || has_closing_member(world, group);
+        let is_served =
+            get_group_state(world, group) == GroupState::Running || can_learn_closing_log(world, device, group);
         is_served && world.query_group(device, group, Group::get_status).is_some()
     };
     let purchases =
@@ -62,7 +63,7 @@ fn can_recover_all_value(world: &World, user: UserId) -> bool {
 
 pub fn check_held_value(world: &mut World) {
     for user in 0..world.users.len() {
-        if world.users[user].tickets.is_empty() {
+        if world.users[user].tickets.is_empty() || world.has_cloned_ticket(user) {
             continue;
         }
         let is_exact = can_recover_all_value(world, user);
@@ -71,6 +72,7 @@ pub fn check_held_value(world: &mut World) {
             // A customer learns of refunds when it next meets the stall.
             let device = world.users[user].device;
             world.call_node(device, "enter_foreground", "", |node| Ok(()).inspect(|()| node.enter_foreground()));
+            crate::healing::wake_visits(world, |_| true);
             world.wait_until(RETURN_TIMEOUT, |world| compute_missing_value(world, user) <= 0);
         }
         let missing_value = compute_missing_value(world, user);
