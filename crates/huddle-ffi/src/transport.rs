@@ -1,5 +1,6 @@
 //! Frames that the app carries itself.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -67,6 +68,12 @@ impl HostTransport {
             let (Ok(()) | Err(SendError::Dropped)) = sender.send_frame(peer, transmit.payload.clone());
         });
         Self { transport: Arc::new(transport), is_claimed: AtomicBool::new(false) }
+    }
+
+    /// Sets the radio's bitrate, which groups assume until they have measured the channel, or with 0 none. Call it before
+    /// the node opens.
+    pub fn set_bitrate(&self, bitrate_bps: u64) {
+        self.transport.set_bitrate(NonZeroU64::new(bitrate_bps));
     }
 
     /// Queues a `frame` from the neighbor `peer`, on any thread and without blocking. Returns false, and drops the

@@ -3,6 +3,8 @@
 //! Their cipher derives from the group id, which the stall's code gives. So it addresses one stall and detects corruption,
 //! but anyone with the code can read and forge a frame: callers seal or sign what matters.
 
+use std::num::NonZeroU64;
+
 use huddle_types::{GroupId, GroupKey, Instant, PeerId};
 
 use crate::api::{LinkError, MAX_MESSAGE_BYTES, MIN_PAYLOAD_BYTES, TrafficClass};
@@ -47,6 +49,11 @@ impl CustomerLink {
             monitor: ChannelMonitor::default(),
             model: AirtimeModel::INITIAL,
         })
+    }
+
+    /// Sets the bitrate from which [`Self::get_backoff_factor`] derives the load, in place of 1 Mbit/s.
+    pub fn set_bitrate(&mut self, bitrate_bps: NonZeroU64) {
+        self.model = AirtimeModel::from_bitrate(bitrate_bps);
     }
 
     /// Returns the length of the largest frame that takes one datagram.

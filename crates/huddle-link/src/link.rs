@@ -1,6 +1,7 @@
 //! The state machine that composes the link layer's parts.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use huddle_types::{ChannelEstimate, Destination, GroupId, Instant, Medium, PeerId, Transmit};
@@ -49,6 +50,7 @@ pub struct Link {
     member: MemberId,
     medium: Medium,
     max_payload_bytes: usize,
+    bitrate_bps: Option<NonZeroU64>,
     cipher: Cipher,
     /// `None` unless the group is a stall.
     customer_link: Option<CustomerLink>,
@@ -82,6 +84,7 @@ impl Link {
         }
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         Ok(Self {
+            bitrate_bps: None,
             member: config.member,
             medium: config.medium,
             max_payload_bytes: config.max_payload_bytes,
@@ -111,6 +114,18 @@ impl Link {
             transmits: VecDeque::new(),
             statistics: LinkStatistics::default(),
         })
+    }
+
+    /// Sets the bitrate that the link assumes until it has measured the channel, in place of 1 Mbit/s. A shared unicast
+    /// medium ignores it.
+    pub fn set_bitrate(&mut self, bitrate_bps: NonZeroU64) {
+        self.bitrate_bps = Some(bitrate_bps);
+        self.channel.set_bitrate(bitrate_bps);
+    }
+
+    /// Returns the value of [`Self::set_bitrate`].
+    pub fn get_supplied_bitrate_bps(&self) -> Option<NonZeroU64> {
+        self.bitrate_bps
     }
 
     /// Sets the size of the roster, from which the link infers how many members are out of range.

@@ -134,6 +134,7 @@ impl Group {
         if !ticket_blocks.is_empty() {
             engine.queue_ticket_blocks(context.environment.read_monotonic(), ticket_blocks);
         }
+        engine.set_bitrate(context.transport.get_bitrate_bps());
         engine.delegate_commits();
         context.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
         *self.0.known_suspend.lock() = context.environment.measure_suspend(context.environment.read_monotonic());

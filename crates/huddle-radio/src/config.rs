@@ -1,5 +1,7 @@
 //! Settings of the radio model: the `[radio]` section of a scenario.
 
+use std::num::NonZeroU64;
+
 use huddle_types::Medium;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +18,8 @@ pub struct RadioConfig {
     pub medium: Medium,
     /// Bitrate of the shared channel or, for [`Medium::Unicast`], of each station in each direction.
     pub bitrate_bps: u64,
+    /// The bitrate that stations are told, as a multiple of `bitrate_bps`. With 0 they are told none.
+    pub announced_bitrate_ratio: f64,
     /// Airtime charged per frame on top of its payload.
     pub frame_overhead_bytes: usize,
     /// Larger payloads are dropped.
@@ -51,6 +55,7 @@ impl Default for RadioConfig {
         Self {
             medium: Medium::Broadcast,
             bitrate_bps: 1_000_000,
+            announced_bitrate_ratio: 1.0,
             frame_overhead_bytes: 100,
             max_payload_bytes: 1400,
             loss: 0.2,
@@ -83,6 +88,7 @@ impl RadioConfig {
     pub fn validate(&self) -> Result<(), ConfigError> {
         let ranges = [
             ("bitrate_bps", self.bitrate_bps as f64, 1.0, 1e12),
+            ("announced_bitrate_ratio", self.announced_bitrate_ratio, 0.0, 1000.0),
             ("frame_overhead_bytes", self.frame_overhead_bytes as f64, 0.0, MAX_PAYLOAD_LIMIT_BYTES as f64),
             ("max_payload_bytes", self.max_payload_bytes as f64, 1.0, MAX_PAYLOAD_LIMIT_BYTES as f64),
             ("loss", self.loss, 0.0, 1.0),
@@ -107,6 +113,11 @@ impl RadioConfig {
             return Err(ConfigError::MissingRequirement { key: "relay_buffer_frames", requirement });
         }
         Ok(())
+    }
+
+    /// Returns the bitrate that stations are told.
+    pub fn get_announced_bitrate_bps(&self) -> Option<NonZeroU64> {
+        NonZeroU64::new((self.bitrate_bps as f64 * self.announced_bitrate_ratio) as u64)
     }
 
     /// Returns the access point's beacon interval, if there is an access point.

@@ -30,8 +30,15 @@ impl Station {
     /// Returns once the emulator has processed everything that this station sent before.
     fn await_welcome(&self) {
         self.socket.send(&Message::Attach { station: self.id }.encode()).unwrap();
-        let expected = Message::Welcome { medium: Medium::Broadcast, max_payload_bytes: 1400 };
-        assert_eq!(Message::decode(&self.receive_datagram()), Some(expected));
+        let datagram = self.receive_datagram();
+        let message = Message::decode(&datagram);
+        assert!(
+            matches!(
+                message,
+                Some(Message::Welcome { medium: Medium::Broadcast, max_payload_bytes: 1400, bitrate_bps: Some(_) })
+            ),
+            "{message:?}"
+        );
     }
 
     fn send_frame(&self, payload: &[u8]) {

@@ -367,6 +367,7 @@ impl Node {
             }
             _ => Engine::open(config, store, self.now)?,
         };
+        engine.set_bitrate(std::env::var("X_BR").ok().and_then(|v| v.parse().ok()));
         engine.set_ticket_store(self.tickets.clone());
         Ok(engine)
     }

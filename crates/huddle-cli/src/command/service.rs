@@ -1,6 +1,7 @@
 //! Commands that run until they are stopped.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use anyhow::{Context as _, Result};
@@ -20,6 +21,9 @@ pub struct NodeCommand {
     #[arg(long, env = "HUDDLE_TRANSPORT", default_value = "multicast")]
     #[arg(help = "multicast[:GROUP:PORT[@INTERFACE_IP]], unicast[:IP:PORT] or radio:HOST:PORT[#STATION]")]
     transport: TransportConfig,
+    /// The network's multicast rate in bit/s, which groups assume until they have measured it [default: 1000000]
+    #[arg(long, value_name = "BITRATE")]
+    multicast_rate_bps: Option<NonZeroU64>,
     /// Directory that backups leave out, for the counters that detect a restored data directory
     /// [default: ~/.local/state/huddle]
     #[arg(long = "state-dir", env = "HUDDLE_STATE_DIR", value_name = "DIRECTORY")]
@@ -40,7 +44,8 @@ impl NodeCommand {
             state_directory: self.state_directory,
             ..NodeConfig::new(&data_directory)
         };
-        serve_node(Node::open(config, self.transport.open()?)?, &data_directory, &self.daemon).await
+        let transport = self.transport.open_with_multicast_rate(self.multicast_rate_bps)?;
+        serve_node(Node::open(config, transport)?, &data_directory, &self.daemon).await
     }
 }
 

@@ -273,6 +273,7 @@ impl Engine {
             verifier: self.verifier.clone(),
         };
         let previous = std::mem::replace(self, Self::open(config, store, self.now)?);
+        self.set_bitrate(previous.link.get_supplied_bitrate_bps());
         self.commits.is_delegated = previous.commits.is_delegated;
         self.commits.failure_store = previous.commits.failure_store;
         (self.ticket_store, self.hook) = (previous.ticket_store, previous.hook);

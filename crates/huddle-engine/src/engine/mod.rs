@@ -40,6 +40,7 @@ mod tickets;
 mod watchdog;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -154,6 +155,11 @@ impl Engine {
     /// [`poll_transmit`](Self::poll_transmit). The group slows down if a third of its voters are short of CPU.
     pub fn record_processing_time(&mut self, processing_time: Duration) {
         self.gossip.record_processing_time(processing_time);
+    }
+
+    /// Sets the transport's bitrate, which the group assumes until it has measured the channel. `None` changes nothing.
+    pub fn set_bitrate(&mut self, bitrate_bps: Option<NonZeroU64>) {
+        bitrate_bps.into_iter().for_each(|bitrate_bps| self.link.set_bitrate(bitrate_bps));
     }
 
     /// Runs the timers that are due. Calling it early is harmless.

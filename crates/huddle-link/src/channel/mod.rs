@@ -15,6 +15,7 @@ mod topology;
 mod traffic;
 mod train;
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId};
@@ -225,6 +226,18 @@ impl ChannelEstimator {
         }
     }
 
+    /// Replaces the initial model, which applies until a measurement does.
+    pub fn set_bitrate(&mut self, bitrate_bps: NonZeroU64) {
+        let model = AirtimeModel::from_bitrate(bitrate_bps);
+        // On a shared unicast channel nothing would correct a rate that is too high.
+        if self.medium != Medium::SharedUnicast {
+            if self.median_model == self.initial_model {
+                (self.median_model, self.pooled_model) = (model, model);
+            }
+            self.initial_model = model;
+        }
+    }
+
     pub fn set_relayed(&mut self, is_relayed: bool) {
         self.load.is_relayed = is_relayed;
     }
@@ -317,8 +330,11 @@ impl ChannelEstimator {
             (self.get_mean_frame(), self.pooled_model.overhead_bytes.min(MAX_CHARGED_OVERHEAD_BYTES));
         let model = AirtimeModel::from_airtime(frame, self.pooled_model.compute_airtime_s(frame), overhead_bytes);
         let airtime_s = model.compute_airtime_s(traffic).max(self.pooled_model.compute_airtime_s(traffic));
-        let min_airtime_s =
-            if self.medium == Medium::Broadcast { MIN_CHARGED_AIRTIME_S * traffic.frame_count } else { 0.0 };
+        let min_airtime_s = if self.medium == Medium::Broadcast {
+            x!("X_MC", 1.0) * MIN_CHARGED_AIRTIME_S * traffic.frame_count
+        } else {
+            0.0
+        };
         (self.slowdown * airtime_s).max(min_airtime_s)
     }
 
@@ -426,14 +442,15 @@ impl ChannelEstimator {
             _ if self.voter_count > 2 => 0,
             _ => MESSAGE_TRAIN_WEIGHT.saturating_sub(self.pooled_sample_count as u32),
         };
+        // In a crowd a share is so small that a wrong initial model would last.
+        let min_share = if self.pooled_sample_count == 0 { x!("X_TS", 0.0) } else { 0.0 };
+        let share = self.shares.service.total.max(min_share);
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
         if is_copied
             || !self.is_voter
             || !self.flood.flooders().is_empty()
             || self.neighbors.len() == 0
-            || !self
-                .rng
-                .random_bool((self.shares.service.total * f64::from(weight) / f64::from(frames_per_train)).min(1.0))
+            || !self.rng.random_bool((share * f64::from(weight) / f64::from(frames_per_train)).min(1.0))
         {
             return None;
         }

@@ -1,5 +1,6 @@
 //! Amounts and rates of traffic, and the airtime that they take.
 
+use std::num::NonZeroU64;
 use std::ops::{Add, AddAssign, Mul};
 
 pub(super) const TYPICAL_FRAME: Traffic = Traffic { frame_count: 1.0, bytes: 128.0 };
@@ -55,6 +56,11 @@ impl AirtimeModel {
     pub const MIN_BYTE_TIME_S: f64 = 4e-8;
     /// 64 kbit/s, at which a join and a purchase still take only seconds. No unsigned signal makes the estimate slower.
     pub const SLOWEST: Self = Self { byte_time_s: 1.25e-4, ..Self::INITIAL };
+
+    /// Returns the model of a channel of `bitrate_bps` with the usual headers.
+    pub fn from_bitrate(bitrate_bps: NonZeroU64) -> Self {
+        Self { byte_time_s: 8.0 / bitrate_bps.get() as f64, ..Self::INITIAL }.clamp_byte_time()
+    }
 
     /// Returns the model with `overhead_bytes` in which `traffic` takes `airtime_s`.
     pub fn from_airtime(traffic: Traffic, airtime_s: f64, overhead_bytes: f64) -> Self {

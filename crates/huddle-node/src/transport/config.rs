@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -44,8 +45,15 @@ pub enum TransportConfig {
 impl TransportConfig {
     /// Opens the transport's sockets. For [`Self::Radio`] this waits up to 5 s for the emulator's reply.
     pub fn open(&self) -> Result<Arc<dyn Transport>> {
+        self.open_with_multicast_rate(None)
+    }
+
+    /// Like [`Self::open`], on a network that sends multicast at `bitrate_bps`. Only [`Self::Multicast`] uses it.
+    pub fn open_with_multicast_rate(&self, bitrate_bps: Option<NonZeroU64>) -> Result<Arc<dyn Transport>> {
         let transport = match self {
-            Self::Multicast { group, interface } => MulticastTransport::open(*group, *interface).map(share_transport),
+            Self::Multicast { group, interface } => {
+                MulticastTransport::open(*group, *interface, bitrate_bps).map(share_transport)
+            }
             Self::Unicast { address } => UnicastTransport::open(*address).map(share_transport),
             Self::Radio { address, station } => {
                 RadioTransport::open(address, station.unwrap_or_else(|| PeerId(rand::random()))).map(share_transport)

@@ -1,6 +1,7 @@
 //! Frames that the embedding application carries itself.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::time::Instant;
 
 use huddle_types::{GroupId, PeerId, Transmit};
@@ -19,6 +20,7 @@ const MAX_QUEUED_FRAMES_PER_PEER: usize = 256;
 /// [`Self::deliver_frame`]. The application numbers its neighbors with [`PeerId`]s of its choice.
 pub struct HostTransport {
     properties: TransportProperties,
+    bitrate_bps: Mutex<Option<NonZeroU64>>,
     send_frame: Box<dyn Fn(&Transmit) + Send + Sync>,
     inbox: Mutex<Inbox>,
     inbox_changed: Condvar,
@@ -36,7 +38,18 @@ impl HostTransport {
     /// `send_frame` runs on any thread while a group is locked, so it must not block or call into the node. It may call
     /// [`Self::deliver_frame`] on any transport. On unicast media it sends a broadcast to every neighbor.
     pub fn new(properties: TransportProperties, send_frame: impl Fn(&Transmit) + Send + Sync + 'static) -> Self {
-        Self { properties, send_frame: Box::new(send_frame), inbox: Mutex::default(), inbox_changed: Condvar::new() }
+        Self {
+            properties,
+            bitrate_bps: Mutex::default(),
+            send_frame: Box::new(send_frame),
+            inbox: Mutex::default(),
+            inbox_changed: Condvar::new(),
+        }
+    }
+
+    /// Sets [`Transport::get_bitrate_bps`]. Call it before the node opens.
+    pub fn set_bitrate(&self, bitrate_bps: Option<NonZeroU64>) {
+        *self.bitrate_bps.lock() = bitrate_bps;
     }
 
     /// Queues a `frame` from the neighbor `source` without blocking. Returns false, and drops the frame, if it exceeds
@@ -58,6 +71,10 @@ impl HostTransport {
 impl Transport for HostTransport {
     fn get_properties(&self) -> TransportProperties {
         self.properties
+    }
+
+    fn get_bitrate_bps(&self) -> Option<NonZeroU64> {
+        *self.bitrate_bps.lock()
     }
 
     fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {

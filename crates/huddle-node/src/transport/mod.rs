@@ -10,6 +10,7 @@ mod unicast;
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Instant;
 
@@ -73,6 +74,12 @@ pub type FrameHandler<'a> = dyn FnMut(&[ReceivedFrame]) -> NextRead + 'a;
 pub trait Transport: Send + Sync {
     /// Returns the medium and payload limit, which must not change.
     fn get_properties(&self) -> TransportProperties;
+
+    /// Returns the bitrate at which frames are sent, if it is known. A group assumes it from its start until it has measured
+    /// the channel, and otherwise assumes 1 Mbit/s.
+    fn get_bitrate_bps(&self) -> Option<NonZeroU64> {
+        None
+    }
 
     /// Sends a frame of the group `group_id` without blocking. On unicast media a broadcast is one copy per neighbor.
     fn send_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()>;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,7 +15,10 @@ use super::socket::{Socket, compute_peer_id, create_udp_socket};
 use super::{FrameHandler, NextRead, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// Nodes on one host share the receiving port. Each sends from ports of its own, which tell them apart.
-pub(super) struct MulticastTransport(Mutex<Sockets>);
+pub(super) struct MulticastTransport {
+    sockets: Mutex<Sockets>,
+    bitrate_bps: Option<NonZeroU64>,
+}
 
 struct Sockets {
     group: SocketAddrV4,
@@ -145,7 +149,7 @@ impl Sockets {
 
 impl MulticastTransport {
     /// Succeeds without a network. An unspecified `interface` selects every LAN.
-    pub fn open(group: SocketAddrV4, interface: Ipv4Addr) -> io::Result<Self> {
+    pub fn open(group: SocketAddrV4, interface: Ipv4Addr, bitrate_bps: Option<NonZeroU64>) -> io::Result<Self> {
         let selection = if interface.is_unspecified() { Selection::Automatic } else { Selection::Address(interface) };
         let receiver = open_receiver(group, &[])?;
         let mut sockets = Sockets { group, selection, receiver, is_receiver_stale: true, senders: Vec::new() };
@@ -153,11 +157,11 @@ impl MulticastTransport {
         if matches!(sockets.selection, Selection::Address(_)) {
             tracing::warn!(%interface, "no interface has this address yet");
         }
-        Ok(Self(Mutex::new(sockets)))
+        Ok(Self { sockets: Mutex::new(sockets), bitrate_bps })
     }
 
     fn get_open_receiver(&self) -> Option<Arc<Socket>> {
-        Some(self.0.lock().receiver.clone()).filter(|receiver| receiver.is_open())
+        Some(self.sockets.lock().receiver.clone()).filter(|receiver| receiver.is_open())
     }
 }
 
@@ -166,9 +170,13 @@ impl Transport for MulticastTransport {
         TransportProperties { medium: Medium::Broadcast, max_payload_bytes: UDP_MAX_PAYLOAD_BYTES }
     }
 
+    fn get_bitrate_bps(&self) -> Option<NonZeroU64> {
+        self.bitrate_bps
+    }
+
     fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {
         let mut result = Err(io::ErrorKind::NetworkDown.into());
-        for sender in &mut self.0.lock().senders {
+        for sender in &mut self.sockets.lock().senders {
             result = result.or(sender.send_datagram(&transmit.payload));
         }
         result
@@ -179,7 +187,7 @@ impl Transport for MulticastTransport {
         while let Some(receiver) = self.get_open_receiver() {
             let deadline = Instant::now() + REFRESH_INTERVAL;
             while let Some(mut datagrams) = receiver.receive_datagrams(next_read, Some(deadline)) {
-                let sockets = self.0.lock();
+                let sockets = self.sockets.lock();
                 datagrams.retain(|datagram| !sockets.is_own_address(datagram.source));
                 drop(sockets);
                 let frames = datagrams
@@ -187,7 +195,7 @@ impl Transport for MulticastTransport {
                     .map(|datagram| datagram.create_frame(compute_peer_id(datagram.source), &datagram.bytes));
                 next_read = handle_frames(&frames.collect::<Vec<_>>());
             }
-            if let Err(error) = self.0.lock().refresh() {
+            if let Err(error) = self.sockets.lock().refresh() {
                 tracing::warn!(%error, "failed to follow a change of network");
             }
             next_read = handle_frames(&[]);
@@ -195,13 +203,13 @@ impl Transport for MulticastTransport {
     }
 
     fn close(&self) {
-        let mut sockets = self.0.lock();
+        let mut sockets = self.sockets.lock();
         sockets.receiver.close();
         sockets.senders.clear();
     }
 
     fn is_offline(&self) -> bool {
-        let sockets = self.0.lock();
+        let sockets = self.sockets.lock();
         let is_selected = |sender: &Sender| sender.interface.is_lan() || sockets.selection != Selection::Automatic;
         !sockets.senders.iter().any(is_selected)
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use huddle_radio::emulator::wire::{KEEPALIVE_INTERVAL, Message};
@@ -50,6 +51,7 @@ pub(super) struct RadioTransport {
     emulator: SocketAddr,
     station: PeerId,
     properties: TransportProperties,
+    bitrate_bps: Option<NonZeroU64>,
 }
 
 impl RadioTransport {
@@ -62,18 +64,23 @@ impl RadioTransport {
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         let socket = Socket::bind(SocketAddr::new(local_ip, 0))?;
-        let properties = attach_station(&socket, emulator, station)?;
-        Ok(Self { socket, emulator, station, properties })
+        let (properties, bitrate_bps) = attach_station(&socket, emulator, station)?;
+        Ok(Self { socket, emulator, station, properties, bitrate_bps })
     }
 }
 
-fn attach_station(socket: &Socket, emulator: SocketAddr, station: PeerId) -> io::Result<TransportProperties> {
+fn attach_station(
+    socket: &Socket,
+    emulator: SocketAddr,
+    station: PeerId,
+) -> io::Result<(TransportProperties, Option<NonZeroU64>)> {
     for _ in 0..ATTACH_ATTEMPT_COUNT {
         socket.send_datagram(emulator, &Message::Attach { station }.encode())?;
         let deadline = Instant::now() + ATTACH_RETRY_INTERVAL;
         for datagram in std::iter::from_fn(|| socket.receive_datagrams(NextRead::Blocking, Some(deadline))).flatten() {
-            if let Some(Message::Welcome { medium, max_payload_bytes }) = Message::decode(&datagram.bytes) {
-                return Ok(TransportProperties { medium, max_payload_bytes });
+            if let Some(Message::Welcome { medium, max_payload_bytes, bitrate_bps }) = Message::decode(&datagram.bytes)
+            {
+                return Ok((TransportProperties { medium, max_payload_bytes }, bitrate_bps));
             }
         }
     }
@@ -84,6 +91,10 @@ fn attach_station(socket: &Socket, emulator: SocketAddr, station: PeerId) -> io:
 impl Transport for RadioTransport {
     fn get_properties(&self) -> TransportProperties {
         self.properties
+    }
+
+    fn get_bitrate_bps(&self) -> Option<NonZeroU64> {
+        self.bitrate_bps
     }
 
     fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {

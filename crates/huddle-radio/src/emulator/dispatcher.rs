@@ -93,7 +93,11 @@ impl Dispatcher {
         match Message::decode(datagram) {
             Some(Message::Attach { station }) if self.register_address(now, station, address) => {
                 let config = self.radio.get_config();
-                Some(Message::Welcome { medium: config.medium, max_payload_bytes: config.max_payload_bytes }.encode())
+                let (medium, max_payload_bytes) = (config.medium, config.max_payload_bytes);
+                Some(
+                    Message::Welcome { medium, max_payload_bytes, bitrate_bps: config.get_announced_bitrate_bps() }
+                        .encode(),
+                )
             }
             Some(Message::Transmit { station, destination, payload })
                 if self.register_address(now, station, address) =>

@@ -1,5 +1,6 @@
 //! The datagrams between a station and the emulator.
 
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use huddle_types::{Destination, Medium, PeerId};
@@ -26,6 +27,8 @@ pub enum Message<'a> {
         medium: Medium,
         /// The largest payload that the radio carries.
         max_payload_bytes: usize,
+        /// The announced bitrate.
+        bitrate_bps: Option<NonZeroU64>,
     },
     /// From a station: a frame to transmit. Also registers the sender's address.
     Transmit {
