@@ -42,7 +42,7 @@ impl CustomerLink {
             return Err(LinkError::PayloadLimitTooSmall(max_payload_bytes));
         }
         Ok(Self {
-            cipher: Cipher::new(&GroupKey(blake3::derive_key("huddle link v1 customers", &group.0))),
+            cipher: Cipher::for_customers(&GroupKey(blake3::derive_key("huddle link v1 customers", &group.0))),
             max_frame_bytes: max_payload_bytes - SEAL_OVERHEAD_BYTES,
             reassemblers: PeerTable::default(),
             next_packet_id: first_packet_id,

@@ -12,13 +12,6 @@
 //! The group key is the only authentication here. Any member can put any [`MemberId`] on a message, and anyone can
 //! replay a datagram, so callers sign what matters and handle duplicates.
 
-macro_rules! x {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *V
-    }};
-} // XX
 mod api;
 pub mod blob;
 mod channel;

@@ -14,6 +14,8 @@ const VERSION_FIELD: u8 = [1, 0, 2, 3][WIRE_VERSION % 4];
 const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;
+/// The hint of all stalls' customer datagrams, which no group has.
+pub(crate) const CUSTOMER_HINT: u8 = GROUP_HINT_MASK;
 const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 8;
 
@@ -50,7 +52,7 @@ pub(crate) fn get_datagram_count(datagram: &[u8]) -> Option<u8> {
 pub(crate) struct Cipher {
     mac_key: [u8; 32],
     stream_key: [u8; 32],
-    /// Lets a receiver reject the datagrams of 31 in 32 other groups without hashing them.
+    /// Lets a receiver reject the datagrams of 30 in 31 other groups without hashing them.
     group_hint: u8,
     sealed_count: u8,
 }
@@ -60,9 +62,14 @@ impl Cipher {
         Self {
             mac_key: blake3::derive_key("huddle link v1 mac", &group_key.0),
             stream_key: blake3::derive_key("huddle link v1 stream", &group_key.0),
-            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] & GROUP_HINT_MASK,
+            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % CUSTOMER_HINT,
             sealed_count: 0,
         }
+    }
+
+    /// Returns a cipher whose datagrams every receiver recognizes as customer traffic.
+    pub fn for_customers(key: &GroupKey) -> Self {
+        Self { group_hint: CUSTOMER_HINT, ..Self::new(key) }
     }
 
     pub fn seal_datagram(&mut self, content: Content, plaintext: &[u8]) -> Vec<u8> {

@@ -75,6 +75,7 @@ impl Simulation {
             seed: scenario.seed,
             medium: scenario.radio.medium,
             max_payload_bytes: scenario.radio.max_payload_bytes,
+            bitrate_bps: scenario.radio.get_announced_bitrate_bps(),
             poll_interval: Duration::from_millis(scenario.group.poll_interval_ms),
             sync_duration: Duration::from_millis(scenario.group.sync_ms),
             verifier: Arc::new(CachingVerifier::default()),

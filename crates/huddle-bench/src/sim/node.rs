@@ -1,6 +1,7 @@
 //! One simulated device: its process, its disk, its clock and its client.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub(super) struct Environment {
     pub seed: u64,
     pub medium: Medium,
     pub max_payload_bytes: usize,
+    pub bitrate_bps: Option<NonZeroU64>,
     pub poll_interval: Duration,
     pub sync_duration: Duration,
     pub verifier: Arc<dyn Verifier>,
@@ -367,7 +369,7 @@ impl Node {
             }
             _ => Engine::open(config, store, self.now)?,
         };
-        engine.set_bitrate(std::env::var("X_BR").ok().and_then(|v| v.parse().ok()));
+        engine.set_bitrate(self.environment.bitrate_bps);
         engine.set_ticket_store(self.tickets.clone());
         Ok(engine)
     }

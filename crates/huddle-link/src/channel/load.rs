@@ -39,6 +39,8 @@ const BACKFILL_MARGIN: f64 = 0.1;
 const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
 /// A stall's voters and its busiest payers need several times an equal part of what all customers send.
 const MAX_CONTENDER_COUNT: f64 = 8.0;
+/// Customers back off once the channel exceeds its target, and their retries end only when the stalls have ordered.
+const MAX_CUSTOMER_FRACTION: f64 = 0.75;
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Turns repay what the other classes have borrowed this slowly.
 const SLOW_TIME_CONSTANT_S: f64 = 20.0;
@@ -58,8 +60,12 @@ pub(super) struct LoadMeter {
     pub message_senders: PeerTable<()>,
     /// The traffic that the group key does not open.
     pub foreign: RateMeter,
+    /// The part of that between stalls and their customers, which no scheduler grants.
+    pub customers: RateMeter,
+    /// The fraction of the target that it takes.
+    customer_fraction: f64,
     pub other_groups: OtherGroups,
-    /// The fraction of the target that belongs to them.
+    /// The fraction of the remainder that belongs to them.
     pub foreign_fraction: f64,
     /// The mean utilization of the guaranteed traffic other than turns.
     borrowed_utilization: f64,
@@ -83,7 +89,7 @@ impl LoadMeter {
         let elapsed_s = elapsed.as_secs_f64();
         self.message_senders
             .remove_unused_since(now.saturating_sub(CONTENTION_WINDOW.mul_f64(BURST_TARGET / shares.service.total)));
-        for meter in self.meters.iter_mut().chain([&mut self.foreign]) {
+        for meter in self.meters.iter_mut().chain([&mut self.foreign, &mut self.customers]) {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
         let decay = (-elapsed_s / SLOW_TIME_CONSTANT_S).exp();
@@ -94,7 +100,9 @@ impl LoadMeter {
         let others = self.compute_control_utilization(model) + backfill;
         let borrowed = (others - unused).clamp(0.0, others.min(shares.service.guaranteed));
         self.borrowed_utilization = borrowed + (self.borrowed_utilization - borrowed) * decay;
-        let airtime_s = elapsed_s * get_target(topology);
+        let customer_load = model.compute_airtime_s(self.customers.get_rate());
+        self.customer_fraction = (customer_load / get_target(topology)).min(MAX_CUSTOMER_FRACTION);
+        let airtime_s = elapsed_s * get_target(topology) * (1.0 - self.customer_fraction);
         let fraction = self.other_groups.divide_airtime(now, airtime_s, topology.neighbor_count + 1);
         let equal_fraction = self.other_groups.compute_equal_fraction(topology.neighbor_count + 1);
         let max_fraction = equal_fraction.max((1.0 - self.foreign_fraction) * max_growth);
@@ -117,7 +125,7 @@ impl LoadMeter {
         let growth = (MULTI_GROUP_TARGET - SHARED_TARGET) * (2.0 * self.foreign_fraction).min(1.0);
         let target = get_target(topology) + growth;
         let own_count = topology.voter_count.max(topology.neighbor_count + 1) as f64;
-        let group_share = target * (1.0 - self.foreign_fraction);
+        let group_share = target * (1.0 - self.customer_fraction) * (1.0 - self.foreign_fraction);
         let guaranteed = GUARANTEED_FRACTION * group_share;
         let turns = model.compute_airtime_s(self.get_rate(TrafficClass::Turn));
         let min_backfill = (BACKFILL_VOTER_COUNT / own_count * target).clamp(BACKFILL_SHARES.0, BACKFILL_SHARES.1);

@@ -39,7 +39,7 @@ use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 use crate::api::{TrafficClass, TurnLoss};
 use crate::peer_table::PeerTable;
 use crate::scheduler::Scheduler;
-use crate::seal::{SEAL_OVERHEAD_BYTES, get_group_hint};
+use crate::seal::{CUSTOMER_HINT, SEAL_OVERHEAD_BYTES, get_group_hint};
 
 /// The mean number of gossip frames per train, indexed by the number of samples held.
 const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
@@ -310,8 +310,12 @@ impl ChannelEstimator {
         self.heard += traffic;
         let traffic = traffic * self.shares.service.turns_per_heard;
         self.load.foreign.record_traffic(traffic);
-        let airtime_s = self.pooled_model.compute_airtime_s(traffic);
-        self.load.other_groups.record_airtime(now, peer, get_group_hint(datagram), airtime_s);
+        match get_group_hint(datagram) {
+            CUSTOMER_HINT => self.load.customers.record_traffic(traffic),
+            hint => {
+                self.load.other_groups.record_airtime(now, peer, hint, self.pooled_model.compute_airtime_s(traffic))
+            }
+        }
     }
 
     /// Returns the class whose meter counts `class`, which decides whether turns repay its airtime.
@@ -330,11 +334,8 @@ impl ChannelEstimator {
             (self.get_mean_frame(), self.pooled_model.overhead_bytes.min(MAX_CHARGED_OVERHEAD_BYTES));
         let model = AirtimeModel::from_airtime(frame, self.pooled_model.compute_airtime_s(frame), overhead_bytes);
         let airtime_s = model.compute_airtime_s(traffic).max(self.pooled_model.compute_airtime_s(traffic));
-        let min_airtime_s = if self.medium == Medium::Broadcast {
-            x!("X_MC", 1.0) * MIN_CHARGED_AIRTIME_S * traffic.frame_count
-        } else {
-            0.0
-        };
+        let min_airtime_s =
+            if self.medium == Medium::Broadcast { MIN_CHARGED_AIRTIME_S * traffic.frame_count } else { 0.0 };
         (self.slowdown * airtime_s).max(min_airtime_s)
     }
 
@@ -442,9 +443,7 @@ impl ChannelEstimator {
             _ if self.voter_count > 2 => 0,
             _ => MESSAGE_TRAIN_WEIGHT.saturating_sub(self.pooled_sample_count as u32),
         };
-        // In a crowd a share is so small that a wrong initial model would last.
-        let min_share = if self.pooled_sample_count == 0 { x!("X_TS", 0.0) } else { 0.0 };
-        let share = self.shares.service.total.max(min_share);
+        let share = self.shares.service.total;
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
         if is_copied
             || !self.is_voter

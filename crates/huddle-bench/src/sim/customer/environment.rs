@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::num::NonZeroU64;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
@@ -92,6 +93,10 @@ impl Worker for DeviceEnvironment {
 impl Transport for DeviceEnvironment {
     fn get_properties(&self) -> TransportProperties {
         TransportProperties { medium: self.simulation.medium, max_payload_bytes: self.simulation.max_payload_bytes }
+    }
+
+    fn get_bitrate_bps(&self) -> Option<NonZeroU64> {
+        self.simulation.bitrate_bps
     }
 
     fn send_frame(&self, _: GroupId, transmit: &Transmit) -> io::Result<()> {
