@@ -66,6 +66,8 @@ pub(super) struct ReportHistory {
     pub sample_count: u8,
     /// Datagrams heard since the previous report.
     heard_count: u32,
+    /// Whether less than half of the usual fraction arrived before that report.
+    was_interval_lossy: bool,
     previous_sent_count: Option<u16>,
     sent_sum: f64,
     heard_sum: f64,
@@ -100,9 +102,15 @@ impl ReportHistory {
             (self.base_delay_ms, self.delayed_interval) = (delay_ms, None);
             return false;
         };
-        let decay = DELIVERY_WINDOW_FRAMES / (DELIVERY_WINDOW_FRAMES + f64::from(gap_count));
-        self.sent_sum = self.sent_sum * decay + f64::from(gap_count);
-        self.heard_sum = self.heard_sum * decay + f64::from(heard_count);
+        let expected_count = self.get_delivery_ratio().unwrap_or(0.0) * f64::from(gap_count);
+        let is_lossy = 2.0 * f64::from(heard_count) < expected_count;
+        // An outage of any length lies within one interval. As loss, it would make a returning node overrate all traffic, and
+        // take honest voters for flooders.
+        if std::mem::replace(&mut self.was_interval_lossy, is_lossy) || !is_lossy {
+            let decay = DELIVERY_WINDOW_FRAMES / (DELIVERY_WINDOW_FRAMES + f64::from(gap_count));
+            self.sent_sum = self.sent_sum * decay + f64::from(gap_count);
+            self.heard_sum = self.heard_sum * decay + f64::from(heard_count);
+        }
 
         let queue_delay_ms = delay_ms.wrapping_sub(self.base_delay_ms).cast_signed();
         // The base follows a lower delay at once, and clock drift at 1 ms per report.
@@ -131,5 +139,29 @@ impl ReportHistory {
         if let (Some(_), Some((_, delay))) = (self.delayed_interval.take(), self.queue_delay) {
             self.counted_delay_ms = self.counted_delay_ms.midpoint(delay.as_millis() as i16);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the delivery ratio after 400 datagrams at intervals of 250 ms, of which `is_heard` selects those that arrive.
+    fn measure_delivery_ratio(is_heard: impl Fn(u16) -> bool) -> f64 {
+        let mut history = ReportHistory::default();
+        for sent_count in (0..400).filter(|&sent_count| is_heard(sent_count)) {
+            let now = Instant(u64::from(sent_count) * 250_000);
+            history.record_datagram();
+            if sent_count % 20 == 0 {
+                history.handle_report(now, Report::new(now, sent_count, None, 0));
+            }
+        }
+        history.get_delivery_ratio().unwrap()
+    }
+
+    #[test]
+    fn outage_does_not_count_as_loss() {
+        assert!(measure_delivery_ratio(|count| count < 40 || count % 4 == 0) < 0.35);
+        assert_eq!(measure_delivery_ratio(|count| count % 2 == 0 && !(190..370).contains(&count)), 0.5);
     }
 }
