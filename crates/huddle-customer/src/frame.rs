@@ -37,22 +37,31 @@ impl From<RosterDigest> for RosterHint {
 /// What crosses the air.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame {
-    /// A customer's sealed [`Query`]. It holds the session's key, so a till needs no state to read it.
+    /// A customer's sealed [`Query`].
     Query {
-        /// The customer's key for this session.
-        ephemeral_key: ExchangeKey,
-        /// See [`crate::Session::unseal_query`].
+        /// The customer's session.
+        session: SessionName,
+        /// See [`crate::StallSecret::unseal_query`].
         ciphertext: Vec<u8>,
     },
-    /// A voter's sealed [`Open`].
+    /// A voter's answers to the latest queries, other than results.
     Open {
-        /// See [`crate::Session::unseal_open`].
-        ciphertext: Vec<u8>,
+        /// A sealed [`Open`] for each customer that needs one: see [`crate::Session::unseal_open`].
+        ciphertexts: Vec<Vec<u8>>,
+        /// The stall's present roster, for every customer in range.
+        roster: Option<RosterProof>,
     },
     /// A voter's results, for every customer in range.
     Share(ResultShare),
-    /// The stall's present roster, for every customer in range.
-    Roster(RosterProof),
+}
+
+/// How a query names its session.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionName {
+    /// The customer's ephemeral key, with which a till needs no state. Every retry has it.
+    Key(ExchangeKey),
+    /// The start of a key that the till has probably seen.
+    Prefix([u8; 3]),
 }
 
 /// Everything that a customer has to say at one time.

@@ -49,6 +49,8 @@ pub(crate) struct Inquiry {
     pub question: Question,
     /// Whether the stall may lack the request, so that a poll would only cost time.
     pub should_send_request: bool,
+    /// When it was due, if it is a request that has just been signed.
+    pub submitted_at: Option<Instant>,
     /// When it was last sent as a request, until the voters are heard at work.
     pub unacknowledged_since: Option<Instant>,
     /// `None` once the retries have stopped.
@@ -65,6 +67,7 @@ impl Inquiry {
         Self {
             question,
             should_send_request,
+            submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
             due_at: Some(now),
             attempt_count: 0,
@@ -75,6 +78,13 @@ impl Inquiry {
 
     pub fn has_shares(&self) -> bool {
         !self.shares.is_empty() || !self.unverified_shares.is_empty()
+    }
+
+    /// Returns whether a share says that the request gets no record, so that no index can answer a poll.
+    pub fn is_reported_never_ordered(&self) -> bool {
+        let mut shares = self.shares.values().chain(&self.unverified_shares);
+        matches!(&self.question, Question::Sale(id, _)
+            if shares.any(|share| share.find_answer(id) == Some(SaleResult::NeverOrdered)))
     }
 
     /// Returns the voters that need not answer again. If a quorum has answered and disagrees, that is none.

@@ -135,6 +135,13 @@ impl Presence {
         self.reading.map(|reading| reading.extrapolate(now))
     }
 
+    /// Records the time from a request to its first share. At a busy stall a customer gets no further [`Open`].
+    pub fn record_wait(&mut self, wait: Duration) {
+        if self.has_several_voters() {
+            self.expected_wait = (self.expected_wait + wait.min(ROUND_DURATION) * 3 / 2) / 2;
+        }
+    }
+
     pub fn get_heard_voters(&self) -> &[u8] {
         &self.heard_voters
     }

@@ -3,6 +3,8 @@
 //! All voters of a stall seal with one key, and keep no counter. GCM-SIV is secure with a fixed nonce, except that equal
 //! plaintexts of one session have equal ciphertexts.
 
+use std::collections::BTreeMap;
+
 use aes_gcm_siv::aead::Aead;
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
 use huddle_types::{ExchangeKey, GroupKey, Hash, codec};
@@ -10,26 +12,48 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use x25519_dalek::{PublicKey, SharedSecret, StaticSecret};
 
-use crate::frame::{Frame, Open, Query};
+use crate::frame::{Frame, Open, Query, SessionName};
 
-/// The secret half of a stall's [`ExchangeKey`].
-pub struct StallSecret(StaticSecret);
+const SESSIONS_PER_GENERATION: usize = 256;
+
+/// The secret half of a stall's [`ExchangeKey`], and a cache of the latest sessions.
+pub struct StallSecret {
+    secret: StaticSecret,
+    /// By the prefix of their keys: the present generation, and the previous one.
+    sessions: [BTreeMap<[u8; 3], Session>; 2],
+}
 
 impl StallSecret {
     /// Derives the secret that all staff of the stall with `group_key` share.
     pub fn from_group_key(group_key: &GroupKey) -> Self {
-        Self(Hash::compute("huddle/exchange-key", group_key).0.into())
+        Self { secret: Hash::compute("huddle/exchange-key", group_key).0.into(), sessions: Default::default() }
     }
 
     /// Returns the key for the stall's code.
     pub fn get_exchange_key(&self) -> ExchangeKey {
-        ExchangeKey(PublicKey::from(&self.0).to_bytes())
+        ExchangeKey(PublicKey::from(&self.secret).to_bytes())
     }
 
-    /// Returns the session of the customer with `ephemeral_key`, unless that key has small order.
-    pub fn accept_session(&self, ephemeral_key: ExchangeKey) -> Option<Session> {
-        Session::derive(ephemeral_key, &self.0.diffie_hellman(&ephemeral_key.0.into()))
+    /// Decrypts the fields of a [`Frame::Query`], and returns the session in which to answer.
+    pub fn unseal_query(&mut self, name: SessionName, ciphertext: &[u8]) -> Option<(Session, Query)> {
+        let find_session = |prefix| self.sessions.iter().find_map(|sessions| sessions.get(&prefix)).cloned();
+        let session = match name {
+            SessionName::Prefix(prefix) => find_session(prefix),
+            SessionName::Key(key) => find_session(get_prefix(key))
+                .filter(|session| session.ephemeral_key == key)
+                .or_else(|| Session::derive(key, &self.secret.diffie_hellman(&key.0.into()))),
+        }?;
+        let query = unseal_value(&session.query_key, ciphertext)?;
+        if self.sessions[0].len() == SESSIONS_PER_GENERATION {
+            self.sessions[1] = std::mem::take(&mut self.sessions[0]);
+        }
+        self.sessions[0].insert(get_prefix(session.ephemeral_key), session.clone());
+        Some((session, query))
     }
+}
+
+fn get_prefix(key: ExchangeKey) -> [u8; 3] {
+    Hash(key.0).truncate()
 }
 
 /// The keys that one customer shares with a stall's staff.
@@ -66,22 +90,19 @@ impl Session {
         })
     }
 
-    /// Returns the frame that holds `query`.
-    pub fn seal_query(&self, query: &Query) -> Frame {
-        Frame::Query { ephemeral_key: self.ephemeral_key, ciphertext: seal_value(&self.query_key, query) }
+    /// Returns the frame that holds `query`. If `is_abridged`, only a voter that has read an earlier one can read it.
+    pub fn seal_query(&self, query: &Query, is_abridged: bool) -> Frame {
+        let key = self.ephemeral_key;
+        let session = if is_abridged { SessionName::Prefix(get_prefix(key)) } else { SessionName::Key(key) };
+        Frame::Query { session, ciphertext: seal_value(&self.query_key, query) }
     }
 
-    /// Decrypts the `ciphertext` of a [`Frame::Query`].
-    pub fn unseal_query(&self, ciphertext: &[u8]) -> Option<Query> {
-        unseal_value(&self.query_key, ciphertext)
+    /// Returns the ciphertext of `open`.
+    pub fn seal_open(&self, open: &Open) -> Vec<u8> {
+        seal_value(&self.open_key, open)
     }
 
-    /// Returns the frame that holds `open`.
-    pub fn seal_open(&self, open: &Open) -> Frame {
-        Frame::Open { ciphertext: seal_value(&self.open_key, open) }
-    }
-
-    /// Decrypts the `ciphertext` of a [`Frame::Open`]. It fails for the answers to other customers.
+    /// Decrypts a `ciphertext` of a [`Frame::Open`]. It fails for the answers to other customers.
     pub fn unseal_open(&self, ciphertext: &[u8]) -> Option<Open> {
         unseal_value(&self.open_key, ciphertext)
     }

@@ -19,10 +19,16 @@ use crate::presence::{Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
 use crate::seal::Session;
 
-/// Exceeds the round trip of a query and its answers on a channel that is half full.
-const RETRY_INTERVAL: Duration = Duration::from_millis(80);
-/// At 20% loss each way and 10% collisions, two exchanges in series need nine retries at p99. Later retries back off.
-const PROMPT_ATTEMPT_COUNT: u32 = 10;
+/// Just exceeds the round trip of a radio with 70 ms of latency. An earlier retry would double the answers.
+const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// A request's first carrier may miss it, and the second waits for one more link delay.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
+/// At 20% loss each way and 10% collisions, one exchange in a hundred needs more attempts. Later ones back off.
+const PROMPT_ATTEMPT_COUNT: u32 = 6;
+/// A query costs more airtime than a request, so a payer that still awaits a result collects requests for this long.
+const BATCH_INTERVAL: Duration = Duration::from_millis(200);
+/// After this many queries with the whole key, a voter has missed all of them once in a hundred sessions.
+const KEYED_QUERY_COUNT: u32 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 /// Retries stop once the deadline has passed and the stall has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -111,6 +117,9 @@ pub struct Visit {
     rng: ChaCha20Rng,
     link: CustomerLink,
     session: Session,
+    /// The number of queries in `session`, and the time of the last.
+    query_count: u32,
+    queried_at: Instant,
     roster: Option<TrustedRoster>,
     revocations: Vec<TicketRevocation>,
     presence: Presence,
@@ -119,7 +128,7 @@ pub struct Visit {
     inquiries: BTreeMap<Subject, Inquiry>,
     /// The sources with an applied purchase here, whose grants the stall therefore has.
     known_sources: BTreeSet<PaymentSource>,
-    /// The address of each voter that has sent an [`Open`].
+    /// The address of each voter that has sent an [`Open`] or a share.
     voter_peers: BTreeMap<u8, PeerId>,
     /// When the stall last answered, or the caller last asked.
     active_at: Instant,
@@ -137,6 +146,8 @@ impl Visit {
             session: session.ok_or(VisitError::InvalidCode)?,
             link: CustomerLink::new(&group, max_payload_bytes, rng.random())?,
             roster: TrustedRoster::select_initial(&code, roster),
+            query_count: 0,
+            queried_at: Instant::default(),
             presence: Presence::default(),
             hello: None,
             inquiries: BTreeMap::new(),
@@ -165,6 +176,7 @@ impl Visit {
             // Bystanders must not be able to link the purchases of one visit by their key.
             self.session =
                 Session::initiate(&self.code.exchange_key, self.rng.random()).expect("`new` checked the key");
+            self.query_count = 0;
         }
         self.hello = is_waiting.then(|| self.hello.unwrap_or((now, 0)));
     }
@@ -176,7 +188,10 @@ impl Visit {
 
     /// Sends `request`, which was just signed and **is durable**, until it is answered.
     pub fn submit_request(&mut self, now: Instant, request: SaleRequest) {
-        self.add_inquiry(now, Question::from_request(&self.group, request), true);
+        let is_batched =
+            self.inquiries.values().any(|inquiry| inquiry.should_send_request && inquiry.attempt_count > 0);
+        let due_at = if is_batched { now.max(self.queried_at + BATCH_INTERVAL) } else { now };
+        self.add_inquiry(due_at, Question::from_request(&self.group, request), true);
     }
 
     /// Asks for the result of a stored `request`, and sends it if the stall has none. For one that is already applied, the
@@ -225,11 +240,12 @@ impl Visit {
             }
             CustomerInput::Incomplete => {}
             CustomerInput::Frame(frame) => match codec::decode(&frame) {
-                Ok(Frame::Open { ciphertext }) if !self.is_idle() => {
-                    self.session.unseal_open(&ciphertext).into_iter().for_each(|open| self.handle_open(now, peer, open))
+                Ok(Frame::Open { ciphertexts, roster }) if !self.is_idle() => {
+                    roster.into_iter().for_each(|proof| self.handle_roster_proof(proof));
+                    let open = ciphertexts.iter().rev().find_map(|ciphertext| self.session.unseal_open(ciphertext));
+                    open.into_iter().for_each(|open| self.handle_open(now, peer, open));
                 }
-                Ok(Frame::Share(share)) => self.handle_share(now, &share),
-                Ok(Frame::Roster(proof)) if !self.is_idle() => self.handle_roster_proof(proof),
+                Ok(Frame::Share(share)) => self.handle_share(now, peer, &share),
                 _ => {}
             },
         }
@@ -263,7 +279,7 @@ impl Visit {
         }
     }
 
-    fn handle_share(&mut self, now: Instant, share: &ResultShare) {
+    fn handle_share(&mut self, now: Instant, peer: PeerId, share: &ResultShare) {
         let is_answered =
             |(subject, inquiry): (&Subject, &Inquiry)| inquiry.question.is_answered_by(share).then_some(*subject);
         let subjects = Vec::from_iter(self.inquiries.iter().filter_map(is_answered));
@@ -275,6 +291,7 @@ impl Visit {
             self.roster.as_ref().is_some_and(|roster| share.verify(&self.group, roster.get_voters(), &*self.verifier));
         if is_verified {
             self.presence.handle_share(now, share);
+            self.voter_peers.insert(share.signer_index, peer);
         }
         // The stall is in range again. A forged share only prolongs the slowest retries.
         self.active_at = now;
@@ -286,7 +303,8 @@ impl Visit {
             let is_first = !inquiry.has_shares();
             inquiry.insert_share(share, is_verified);
             if is_first {
-                (inquiry.due_at, inquiry.unacknowledged_since) = (Some(poll_at), None);
+                (inquiry.due_at, inquiry.unacknowledged_since, inquiry.attempt_count) = (Some(poll_at), None, 1);
+                inquiry.submitted_at.into_iter().for_each(|time| self.presence.record_wait(now - time));
             }
         }
         self.finish_inquiries(subjects);
@@ -341,22 +359,29 @@ impl Visit {
         self.hello.map(|(time, _)| time.max(self.presence.get_expiry()))
     }
 
-    fn draw_retry_interval(&mut self, base: Duration, attempt_count: u32) -> Duration {
+    fn draw_retry_interval(&mut self, now: Instant, base: Duration, attempt_count: u32) -> Duration {
+        let base = base.max(RETRY_INTERVAL).mul_f64(self.link.get_backoff_factor(now));
         let backoff = 1 << attempt_count.saturating_sub(PROMPT_ATTEMPT_COUNT).min(u8::BITS);
-        (base.max(RETRY_INTERVAL) * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.25))
+        (base * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.1))
     }
 
     /// Sends everything that is due in one query.
     fn send_query(&mut self, now: Instant) {
         let mut parts = Vec::new();
         if let Some((_, attempt_count)) = self.hello.filter(|_| self.get_hello_time() <= Some(now)) {
-            let due_at = now + self.draw_retry_interval(RETRY_INTERVAL, attempt_count + 1);
+            let due_at = now + self.draw_retry_interval(now, RETRY_INTERVAL, attempt_count + 1);
             self.hello = Some((due_at, attempt_count.saturating_add(1)));
             parts.push(Part::Hello);
         }
-        let is_due =
-            |(subject, inquiry): (&Subject, &Inquiry)| Some((inquiry.due_at.filter(|&at| at <= now)?, *subject));
-        for (_, subject) in BTreeSet::from_iter(self.inquiries.iter().filter_map(is_due)) {
+        // A request that waits for its batch joins any query.
+        let is_due = |inquiry: &Inquiry| inquiry.attempt_count == 0 || inquiry.due_at.is_some_and(|time| time <= now);
+        let due = self.inquiries.iter().filter(|(_, inquiry)| is_due(inquiry));
+        let due = BTreeSet::from_iter(due.map(|(subject, inquiry)| (inquiry.due_at, *subject)));
+        let is_retry = !parts.is_empty()
+            || due.iter().any(|(_, subject)| {
+                self.inquiries[subject].attempt_count > u32::from(self.inquiries[subject].has_shares())
+            });
+        for (_, subject) in due {
             if codec::get_encoded_size(&parts) < FULL_QUERY_BYTES && parts.len() < Query::MAX_PARTS / 2 {
                 parts.extend(self.build_part(now, subject));
             }
@@ -379,7 +404,8 @@ impl Visit {
             opened,
             parts,
         };
-        let frame = codec::encode(&self.session.seal_query(&query));
+        let frame = codec::encode(&self.session.seal_query(&query, self.query_count >= KEYED_QUERY_COUNT && !is_retry));
+        (self.query_count, self.queried_at) = (self.query_count.saturating_add(1), now);
         let datagrams = self.link.seal_frame(&frame, ASSUMED_DELIVERY_RATIO).expect("the parts of a query are bounded");
         self.transmits
             .extend(datagrams.into_iter().map(|payload| Transmit { destination: Destination::Broadcast, payload }));
@@ -394,13 +420,17 @@ impl Visit {
         let remaining_s =
             request.zip(clock_s).and_then(|(request, clock_s)| request.terms.deadline_s.checked_sub(clock_s));
         let is_stopped = remaining_s.is_none() && now - self.active_at >= SILENCE_TIMEOUT;
-        let part = match request.filter(|_| is_present && inquiry.should_send_request && !inquiry.has_shares()) {
+        let part = match request {
+            // A voter needs the terms for this result. Without a quorum in range, none may carry the request before it lapses.
+            Some(request) if inquiry.is_reported_never_ordered() => {
+                Part::Request { request: request.clone(), remaining_s: u32::MAX }
+            }
             // A stall that has lost its latest records may need the grants again.
-            Some(request) => Part::Request {
+            Some(request) if is_present && inquiry.should_send_request && !inquiry.has_shares() => Part::Request {
                 request: request.omit_grants(|source| attempt_count <= 2 && self.known_sources.contains(source)),
                 remaining_s: remaining_s.unwrap_or(0),
             },
-            None => {
+            _ => {
                 let quorum = self.roster.as_ref().map_or(0, |roster| roster.get_voters().get_quorum());
                 Part::Poll { subject, answered: inquiry.get_answered_voters(quorum) }
             }
@@ -408,12 +438,12 @@ impl Visit {
         let is_request = matches!(part, Part::Request { .. });
         let is_overheard = self.medium == Medium::Broadcast && self.presence.has_several_voters();
         let base = match (is_request, inquiry.has_shares()) {
-            (true, _) if is_overheard => 2 * RETRY_INTERVAL,
+            (true, _) if is_overheard => ACKNOWLEDGEMENT_TIMEOUT,
             (true, _) => wait,
             (false, true) => wait / 4,
             (false, false) => wait / 2,
         };
-        let due_at = now + self.draw_retry_interval(base, attempt_count);
+        let due_at = now + self.draw_retry_interval(now, base, attempt_count);
         let inquiry = self.inquiries.get_mut(&subject)?;
         (inquiry.due_at, inquiry.attempt_count) = ((!is_stopped).then_some(due_at), attempt_count);
         inquiry.unacknowledged_since = is_request.then_some(now);

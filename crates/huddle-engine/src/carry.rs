@@ -121,7 +121,7 @@ impl ItemQueue {
     pub fn release_items(
         &mut self,
         now: Instant,
-        get_timeout: impl Fn(VoterId, Instant) -> Instant,
+        get_timeout: impl Fn(VoterId, &HeldItem) -> Instant,
         is_early: impl Fn(&Item) -> bool,
         awaits_quorum: impl Fn(&HeldItem) -> bool,
         has_effect: impl Fn(&Item) -> bool,
@@ -137,7 +137,8 @@ impl ItemQueue {
             let is_blocked = is_early(&held.item) && !earlier.any(|run| is_predecessor(run, &held.item));
             if is_blocked
                 || awaits_quorum(&held)
-                || held.carriers.pop_if(|next| get_timeout(*next, held.due_since) <= now).is_some()
+                || held.carriers.last().is_some_and(|&next| get_timeout(next, &held) <= now)
+                    && held.carriers.pop().is_some()
             {
                 held.due_since = now;
             }
@@ -148,7 +149,7 @@ impl ItemQueue {
                 _ => self.held.push(held),
             }
         }
-        self.held.iter().filter_map(|held| Some(get_timeout(*held.carriers.last()?, held.due_since))).min()
+        self.held.iter().filter_map(|held| Some(get_timeout(*held.carriers.last()?, held))).min()
     }
 
     /// Iterates over the held items that have no carrier left before this voter.

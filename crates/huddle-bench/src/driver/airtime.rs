@@ -37,10 +37,10 @@ impl FrameClassifier {
         }
     }
 
-    fn classify_customer_frame(&self, bytes: &[u8]) -> Option<&'static str> {
+    fn classify_customer_frame(&mut self, bytes: &[u8]) -> Option<&'static str> {
         Some(match codec::decode(bytes).ok()? {
-            Frame::Query { ephemeral_key, ciphertext } => {
-                let parts = self.stall_secret.accept_session(ephemeral_key)?.unseal_query(&ciphertext)?.parts;
+            Frame::Query { session, ciphertext } => {
+                let parts = self.stall_secret.unseal_query(session, &ciphertext)?.1.parts;
                 if parts.iter().any(|part| matches!(part, Part::Request { .. })) {
                     "request"
                 } else if parts.contains(&Part::Hello) {
@@ -49,9 +49,9 @@ impl FrameClassifier {
                     "poll"
                 }
             }
-            Frame::Open { .. } => "open",
+            Frame::Open { roster: None, .. } => "open",
+            Frame::Open { roster: Some(_), .. } => "roster",
             Frame::Share(_) => "share",
-            Frame::Roster(_) => "roster",
         })
     }
 }

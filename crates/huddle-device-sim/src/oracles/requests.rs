@@ -18,6 +18,7 @@ const ORACLE: &str = "requests";
 #[derive(Default)]
 pub struct SentRequests {
     links: BTreeMap<GroupId, CustomerLink>,
+    secrets: BTreeMap<GroupId, StallSecret>,
     by_purchase: BTreeMap<(DeviceId, PurchaseId), SaleId>,
     sale_ids: BTreeSet<SaleId>,
     ranges_by_ticket: BTreeMap<PublicKey, Vec<(DeviceId, Range<u64>)>>,
@@ -44,13 +45,13 @@ fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: 
     let link = world.history.sent_requests.links.entry(group_id).or_insert_with(create_link);
     let input = link.handle_datagram(world.scheduler.get_time(), PeerId(device as u64), datagram);
     let CustomerInput::Frame(frame) = input else { return None };
-    let Ok(Frame::Query { ephemeral_key, ciphertext }) = codec::decode(&frame) else {
+    let Ok(Frame::Query { session, ciphertext }) = codec::decode(&frame) else {
         panic!("device{device} has sent a customer's frame that is not a query");
     };
     let invite = world.groups.iter().find(|group| group.id == group_id).and_then(|group| group.stall_code.as_ref());
-    let session =
-        StallSecret::from_group_key(&invite.expect("the stall has a code").group_key).accept_session(ephemeral_key);
-    Some(session.and_then(|session| session.unseal_query(&ciphertext)).expect("the stall's key opens the query").parts)
+    let create_secret = || StallSecret::from_group_key(&invite.expect("the stall has a code").group_key);
+    let secret = world.history.sent_requests.secrets.entry(group_id).or_insert_with(create_secret);
+    Some(secret.unseal_query(session, &ciphertext).expect("the stall's key opens the query").1.parts)
 }
 
 fn check_terms(world: &mut World, device: DeviceId, group_id: &GroupId, terms: &SaleTerms) {

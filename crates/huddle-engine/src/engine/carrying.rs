@@ -231,10 +231,15 @@ impl Engine {
     /// Takes over the items that their first carrier has not put into an event.
     pub(super) fn release_backup_items(&mut self) {
         let delay = self.get_carrier_delay();
+        let is_busy = self.consensus.has_unordered_payload();
         let mut items = std::mem::take(&mut self.items);
         // A carrier that is still heard probably awaits the answers to its clock query, or has carried the item in an event
         // that this node cannot read yet.
-        let get_timeout = |carrier, due_since: Instant| {
+        let get_timeout = |carrier, &HeldItem { ref item, due_since, .. }: &HeldItem| {
+            // In an idle group the carrier of a sale request speaks at once, and its event takes one link delay.
+            if matches!(item, Item::Sale(_)) && self.gossip.get_last_frame_time() < due_since && !is_busy {
+                return due_since + self.gossip.get_round_trip() * 2 / 3;
+            }
             let heard_at = self.ledger.roster().find_voter(carrier).and_then(|voter| self.get_last_heard(voter));
             let silent_at = heard_at.unwrap_or_default() + 2 * delay;
             silent_at.clamp(due_since + delay, due_since + CARRIER_COUNT as u32 * delay)
@@ -248,7 +253,6 @@ impl Engine {
         let is_live = |id| is_event_live(&self.ledger, id);
         let can_carry = |item: &Item| self.ledger.can_carry(item);
         // In a busy group the earlier carriers wait for the same frames. In an idle one, only a takeover starts a query.
-        let is_busy = self.consensus.has_unordered_payload();
         let awaits_quorum = |held: &HeldItem| (is_busy || held.carriers.is_empty()) && self.awaits_quorum(held);
         let timeout = items.release_items(self.now, get_timeout, is_early, awaits_quorum, can_carry, is_live);
         self.items = items;

@@ -88,6 +88,7 @@ impl Engine {
             is_quorum_present: self.is_quorum_present(),
             is_durable: self.is_log_durable(),
             carrier_delay: self.get_carrier_delay(),
+            backoff_factor: self.link.get_backoff_factor(),
         };
         Some(call(&mut self.till, &context))
     }
@@ -122,9 +123,11 @@ impl Engine {
     }
 
     pub(super) fn send_customer_frames(&mut self) {
-        while self.till.has_frames()
-            && let Some((destination, frame)) = self.call_till(Till::poll_frame).flatten()
-        {
+        let is_due = self.till.get_frame_time().is_some_and(|time| time <= self.now);
+        let frames = if is_due { self.call_till(Till::take_due_frames) } else { None };
+        // A share that is still due waits for its commit.
+        self.set_deadline(self.till.get_next_frame_time(self.now));
+        for (destination, frame) in frames.into_iter().flatten() {
             if let Err(error) = self.link.send_customer_frame(self.now, destination, &codec::encode(&frame)) {
                 tracing::warn!(%error, "dropped a frame for a customer");
             }

@@ -2,22 +2,23 @@
 //!
 //! It holds nothing that must survive a crash, because customers repeat whatever is unanswered.
 
+mod opens;
 mod roster_proof;
 mod shares;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_customer::frame::{Frame, Open, Part, Query, RosterHint, Service, Subject};
-use huddle_customer::{PRESENCE_TIMEOUT, Session, StallSecret};
+use huddle_customer::{PRESENCE_TIMEOUT, StallSecret};
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
-use huddle_link::PeerTable;
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
     Destination, Event, EventId, ExchangeKey, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId, SaleRequest,
     SecretKey, VoterKeys, codec,
 };
 
+use self::opens::OpenQueue;
 use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
 use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
@@ -27,12 +28,11 @@ const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_COUNT: usize = 2048;
-const MAX_SESSION_COUNT: usize = 256;
-const MAX_QUEUED_FRAMES: usize = 64;
 /// How many voters answer a `Hello` while each can speak for a quorum.
 const VOUCHING_VOTER_COUNT: usize = 2;
-/// Queries that were sent before a roster proof arrived do not cause another.
-const ROSTER_PROOF_INTERVAL: Duration = Duration::from_millis(40);
+/// A sole till sends a frame twice unless it has sent more than one per this interval, beyond a burst.
+const COPIED_FRAME_INTERVAL: Duration = Duration::from_millis(200);
+const COPIED_BURST_COUNT: u32 = 4;
 /// The delay of ordering that a till assumes before its first sale, in carrier delays.
 const INITIAL_DELAY_COUNT: u32 = 4;
 
@@ -50,6 +50,8 @@ pub(crate) struct Context<'a> {
     pub is_durable: bool,
     /// How long a voter takes to answer with an event.
     pub carrier_delay: Duration,
+    /// See [`huddle_link::Link::get_backoff_factor`].
+    pub backoff_factor: f64,
 }
 
 /// A request without a result.
@@ -62,12 +64,10 @@ struct PendingSale {
 }
 
 /// Pass it customers' frames and the group's events. Call [`Self::update_results`] after ordering, [`Self::stage_commit`] and
-/// [`Self::finish_commit`] around each commit, and then [`Self::poll_frame`].
+/// [`Self::finish_commit`] around each commit, and then [`Self::take_due_frames`].
 pub(crate) struct Till {
     secret: StallSecret,
     is_broadcast: bool,
-    /// Saves the key agreement for a customer's later frames.
-    sessions: BTreeMap<ExchangeKey, Session>,
     pending: BTreeMap<SaleId, PendingSale>,
     /// The entries of the sales index that [`Self::update_results`] has seen.
     index_length: u32,
@@ -75,8 +75,9 @@ pub(crate) struct Till {
     mean_delay: Option<Duration>,
     shares: ShareQueue,
     roster_proofs: RosterProofs,
-    roster_proof_times: PeerTable<Option<Instant>>,
-    frames: VecDeque<(Destination, Frame)>,
+    opens: OpenQueue,
+    /// A leaky bucket of the frames sent, at [`COPIED_FRAME_INTERVAL`] each.
+    drained_at: Instant,
 }
 
 impl Till {
@@ -84,14 +85,13 @@ impl Till {
         Self {
             secret: StallSecret::from_group_key(group_key),
             is_broadcast: medium == Medium::Broadcast,
-            sessions: BTreeMap::new(),
             pending: BTreeMap::new(),
             index_length: 0,
             mean_delay: None,
             shares: ShareQueue::default(),
             roster_proofs: RosterProofs::default(),
-            roster_proof_times: PeerTable::default(),
-            frames: VecDeque::new(),
+            opens: OpenQueue::default(),
+            drained_at: Instant::default(),
         }
     }
 
@@ -101,7 +101,8 @@ impl Till {
 
     /// Answers a customer's `frame`, and returns the authentic items that this voter may have to carry.
     pub fn handle_frame(&mut self, context: &Context, peer: PeerId, frame: &[u8]) -> StoreResult<Vec<HeldItem>> {
-        let Some((session, query)) = self.unseal_query(frame) else { return Ok(Vec::new()) };
+        let Ok(Frame::Query { session, ciphertext }) = codec::decode(frame) else { return Ok(Vec::new()) };
+        let Some((session, query)) = self.secret.unseal_query(session, &ciphertext) else { return Ok(Vec::new()) };
         let (ledger, voters) = (context.ledger, VoterKeys::from(context.ledger.roster()));
         let Some(own_index) = voters.find_index(&context.secret_key.get_public_key()) else { return Ok(Vec::new()) };
         let keys = voters.as_slice();
@@ -111,7 +112,8 @@ impl Till {
         let customer = if self.is_broadcast { Destination::Broadcast } else { Destination::Peer(peer) };
         let has_roster = query.roster == Some(RosterHint::from(voters.compute_digest()));
         if !has_roster && rank == 0 {
-            self.send_roster_proof(context, customer, &query)?;
+            let proof = self.roster_proofs.find_proof(ledger, context.store, query.trusted_epoch)?;
+            proof.into_iter().for_each(|proof| self.opens.push_roster_proof(customer, proof));
         }
         let (mut should_open, mut items) = (false, Vec::new());
         for part in query.parts.iter().take(Query::MAX_PARTS) {
@@ -130,25 +132,13 @@ impl Till {
         let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
         if should_open && is_needed && !query.opened.contains(own_index) {
             let open = self.build_open(context, query.round, own_index);
-            open.into_iter().for_each(|open| self.queue_frame(customer, session.seal_open(&open)));
+            open.into_iter().for_each(|open| self.opens.push_open(customer, session.seal_open(&open)));
         }
         let find_id = |key| Some(ledger.roster().find_voter_by_key(key)?.id);
         let carriers = Vec::from_iter(order[..rank].iter().rev().copied().filter_map(find_id));
         let hold_item =
             |item| HeldItem { item, carriers: carriers.clone(), due_since: context.now, received_at: context.now };
         Ok(items.into_iter().filter(|_| rank < CARRIER_COUNT).map(hold_item).collect())
-    }
-
-    fn unseal_query(&mut self, frame: &[u8]) -> Option<(Session, Query)> {
-        let Ok(Frame::Query { ephemeral_key, ciphertext }) = codec::decode(frame) else { return None };
-        let session =
-            self.sessions.get(&ephemeral_key).cloned().or_else(|| self.secret.accept_session(ephemeral_key))?;
-        let query = session.unseal_query(&ciphertext)?;
-        if self.sessions.len() == MAX_SESSION_COUNT {
-            self.sessions.clear();
-        }
-        self.sessions.insert(ephemeral_key, session.clone());
-        Some((session, query))
     }
 
     /// Returns the item that orders `request`, unless it has a result, is in an event, or is not authentic.
@@ -214,23 +204,6 @@ impl Till {
         })
     }
 
-    fn send_roster_proof(&mut self, context: &Context, customer: Destination, query: &Query) -> StoreResult<()> {
-        let receiver = if let Destination::Peer(peer) = customer { peer } else { PeerId(0) };
-        let sent_at = self.roster_proof_times.get_or_insert(context.now, receiver);
-        if sent_at.is_none_or(|time| context.now - time >= ROSTER_PROOF_INTERVAL) {
-            *sent_at = Some(context.now);
-            let proof = self.roster_proofs.find_proof(context.ledger, context.store, query.trusted_epoch)?;
-            proof.into_iter().for_each(|proof| self.queue_frame(customer, Frame::Roster(proof)));
-        }
-        Ok(())
-    }
-
-    fn queue_frame(&mut self, customer: Destination, frame: Frame) {
-        if self.frames.len() < MAX_QUEUED_FRAMES {
-            self.frames.push_back((customer, frame));
-        }
-    }
-
     /// Notes the requests in the unordered `event`. One without an effect does not count, or a dishonest voter could keep
     /// the others from carrying the authentic one. Returns those that count.
     pub fn handle_event<'a>(&mut self, now: Instant, ledger: &Ledger, event: &'a Event) -> Vec<&'a Item> {
@@ -292,20 +265,31 @@ impl Till {
 
     /// Drops what waits to be sent, because this node is no voter or is not current.
     pub fn discard_answers(&mut self) {
-        (self.shares, self.frames) = Default::default();
+        (self.shares, self.opens) = Default::default();
     }
 
-    /// Returns false if [`Self::poll_frame`] has nothing to do.
-    pub fn has_frames(&self) -> bool {
-        !self.frames.is_empty() || self.get_share_time().is_some()
+    /// Returns when [`Self::take_due_frames`] has something to do.
+    pub fn get_frame_time(&self) -> Option<Instant> {
+        self.opens.get_due_time().into_iter().chain(self.shares.get_due_time()).min()
     }
 
-    /// Returns the next frame and its receiver.
-    pub fn poll_frame(&mut self, context: &Context) -> Option<(Destination, Frame)> {
-        if self.frames.is_empty() {
-            let shares = self.shares.sign_due_shares(context);
-            self.frames.extend(shares.into_iter().map(|(customer, share)| (customer, Frame::Share(share))));
+    /// Returns the first time after `now` at which a frame becomes due.
+    pub fn get_next_frame_time(&self, now: Instant) -> Option<Instant> {
+        self.opens.get_due_time().into_iter().chain(self.shares.get_due_time()).filter(|&time| time > now).min()
+    }
+
+    /// Returns the frames to send now, each with its receiver.
+    pub fn take_due_frames(&mut self, context: &Context) -> Vec<(Destination, Frame)> {
+        let shares =
+            self.shares.sign_due_shares(context).into_iter().map(|(customer, share)| (customer, Frame::Share(share)));
+        let mut frames = Vec::from_iter(shares.chain(self.opens.take_due_frames(context)));
+        // No other voter makes up for a sole till's lost frame. A copy costs less than a retry with its answer.
+        let backlog = (self.drained_at - context.now).min(COPIED_FRAME_INTERVAL * COPIED_BURST_COUNT);
+        self.drained_at = context.now + backlog + COPIED_FRAME_INTERVAL * frames.len() as u32;
+        let has_airtime = backlog < COPIED_FRAME_INTERVAL * COPIED_BURST_COUNT && context.backoff_factor <= 1.0;
+        if context.ledger.roster().voters.len() == 1 && has_airtime {
+            frames.extend_from_within(..);
         }
-        self.frames.pop_front()
+        frames
     }
 }

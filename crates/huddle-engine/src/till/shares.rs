@@ -11,8 +11,9 @@ use huddle_types::{Destination, IndexMark, Instant, ResultShare, SaleTerms, Seal
 
 use super::Context;
 
-/// A share takes about 200 bytes of airtime and each result 17, so a busy voter of several collects results for this long.
-const SHARE_INTERVAL: Duration = Duration::from_millis(100);
+/// A share takes about 200 bytes of airtime and each result 17, so a busy voter collects results for this long per voter of its roster.
+const SHARE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(40);
+const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 /// Keeps a share in one datagram.
 const MAX_SHARE_RESULTS: usize = 40;
 const MAX_QUESTION_COUNT: usize = 512;
@@ -78,7 +79,8 @@ impl ShareQueue {
         let durable = self.durable.take();
         let answers = if context.is_durable { self.read_answers(context.ledger) } else { durable };
         let Some(Answers { mark, voters, results }) = answers else { return Vec::new() };
-        self.next_share_at = context.now + SHARE_INTERVAL * u32::from(voters.as_slice().len() > 1);
+        self.next_share_at =
+            context.now + MAX_SHARE_INTERVAL.min(SHARE_INTERVAL_PER_VOTER * voters.as_slice().len() as u32);
         let mut batches: Vec<(Destination, Vec<SealedResult>)> = Vec::new();
         for (subject, result) in results {
             let (Some((_, customer)), Some(result)) = (self.questions.remove(&subject), result) else { continue };

@@ -472,6 +472,21 @@ fn dissolved_stall_says_that_a_lost_request_is_never_ordered() {
     }
 }
 
+/// Bug 1021: after the first share the customer only polled, and no index holds such a result.
+#[test]
+fn dissolved_stall_s_result_arrives_although_its_first_shares_are_lost() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    stall.run_for(Duration::from_secs(60));
+    stall.resume_request(&request);
+    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Dissolved).then_some(()));
+    stall.muted = vec![0, 1];
+    stall.run_for(Duration::from_secs(5));
+    stall.muted.clear();
+    assert_eq!(stall.wait_for_result(), SaleResult::NeverOrdered);
+}
+
 #[test]
 fn old_codes_and_stored_rosters_lead_to_the_present_roster() {
     let mut stall = Stall::open(1);
@@ -510,11 +525,11 @@ fn sale_that_an_outage_delays_beyond_its_deadline_is_late() {
 }
 
 #[test]
-fn sole_till_sends_two_datagrams_per_purchase_and_none_when_idle() {
+fn sole_till_sends_only_its_two_answers_per_purchase_and_none_when_idle() {
     let mut stall = Stall::open(1);
     stall.complete_purchase(0, 100);
     stall.run_for(Duration::from_secs(120));
-    assert_eq!(Vec::from_iter(stall.sent.iter().map(|(source, _)| *source)), [CUSTOMER, 0, CUSTOMER, 0]);
+    assert_eq!(Vec::from_iter(stall.sent.iter().map(|(source, _)| *source)), [CUSTOMER, 0, 0, CUSTOMER, 0, 0]);
     assert!(stall.network.devices[0].engine.get_status(stall.network.now).holds_only_copy);
 
     stall.add_staff(1);
