@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, GroupId, Name, PaymentSource, PublicKey, SaleId, SaleRequest, SaleResult,
-    SourceFingerprint, SourceGrant, TicketDraws, TicketReturns,
+    Account, AccountId, Amount, Balance, DepositTotal, DirectVerifier, GroupId, Name, PaymentSource, PublicKey, SaleId,
+    SaleRequest, SaleResult, SourceFingerprint, SourceGrant, TicketDraws, TicketReturns, TopUp,
 };
 
 use crate::sales::TAKINGS;
@@ -132,10 +132,14 @@ impl SaleBook {
 
     /// Makes [`VerifiedStatement::list_accounts`] return an account for each top-up's payee, and one from
     /// [`FIRST_SALE_ACCOUNT`] on for each sale, which has drawn its tickets and paid the takings. The takings then hold
-    /// these sales in place of those of `statement` alone.
-    pub fn add_accounts(&self, statement: &mut VerifiedStatement) -> UnpaidSales {
+    /// these sales in place of those of `statement` alone. Each of the stall's `issued_top_ups` that no file shows is unspent.
+    pub fn add_accounts(&self, statement: &mut VerifiedStatement, issued_top_ups: &[TopUp]) -> UnpaidSales {
         let mut unpaid = UnpaidSales::default();
-        if self.claims.is_empty() {
+        let (genesis, group) = (statement.genesis().clone(), *statement.group());
+        // A missing account may have redeemed any of them.
+        let accepts_top_ups = genesis.accepts_sale_requests() && statement.get_missing_account_count() == 0;
+        let top_ups = Vec::from_iter(issued_top_ups.iter().filter(|each| accepts_top_ups && each.group == group));
+        if self.claims.is_empty() && top_ups.is_empty() {
             return unpaid;
         }
         let mut builder = AccountBuilder::new(statement);
@@ -152,6 +156,14 @@ impl SaleBook {
                 unpaid.charged_back += endorsed.saturating_sub(greatest);
             }
             builder.add_sale(statement, request, &grants, least.max(endorsed), greatest.max(endorsed));
+        }
+        for (source, grant) in top_ups.into_iter().map(TopUp::to_source) {
+            if let PaymentSource::TopUp { payee, series } = source
+                && !unpaid.missing_sources.contains(&source.compute_fingerprint(&group))
+                && grant.verify(&genesis, &group, &source, &DirectVerifier)
+            {
+                builder.credit_top_up(payee, &Name::default(), grant.to_deposit_total(series));
+            }
         }
         builder.finish(statement);
         unpaid
@@ -209,11 +221,7 @@ impl AccountBuilder {
                     self.paid_total += i128::from(paid);
                 }
                 PaymentSource::TopUp { payee, series } => {
-                    let payee = self.find_or_add_account(payee, &terms.name);
-                    if payee.get_series_total(series) == 0 {
-                        payee.deposits.push(grant.to_deposit_total(series));
-                        payee.balance = payee.balance.saturating_add_unsigned(grant.value);
-                    }
+                    let payee = self.credit_top_up(payee, &terms.name, grant.to_deposit_total(series));
                     // Only two histories can spend more than a top-up's value, and the vendor bears that.
                     let (paid, id) = (paid.min(payee.balance.max(0) as Amount), payee.id);
                     payee.balance -= paid as Balance;
@@ -226,13 +234,19 @@ impl AccountBuilder {
         self.sale_accounts.push(account);
     }
 
-    fn find_or_add_account(&mut self, key: PublicKey, name: &Name) -> &mut Account {
+    /// Returns the account of `key`, which is opened with `name` if necessary and has been credited `total` once.
+    fn credit_top_up(&mut self, key: PublicKey, name: &Name, total: DepositTotal) -> &mut Account {
         let index = *self.indices_by_key.entry(key).or_insert_with(|| {
             self.accounts.push(Account::new(self.next_id, key, name.clone()));
             self.next_id.0 += 1;
             self.accounts.len() - 1
         });
-        &mut self.accounts[index]
+        let account = &mut self.accounts[index];
+        if account.get_series_total(total.series) == 0 {
+            account.deposits.push(total);
+            account.balance = account.balance.saturating_add_unsigned(total.total);
+        }
+        account
     }
 
     fn finish(mut self, statement: &mut VerifiedStatement) {

@@ -194,3 +194,28 @@ impl Ledger {
         Ok(Operation::SaleRefund(SaleRefund { position, amount, memo }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::{IndexEntry, Item, RecordBody, SaleResult};
+
+    use super::{MAX_SALES_INDEX_LENGTH, SalesSummary};
+    use crate::sale_testing::{TestSource, create_stall_genesis};
+    use crate::testing::{FOUNDER, TestGroup};
+
+    #[test]
+    fn sale_that_fills_the_index_applies_and_dissolves_the_stall() {
+        let (mut group, ticket) = (TestGroup::new(create_stall_genesis(0, 0)), TestSource::issue_ticket(0, 1000));
+        let ledger = &mut group.ledger;
+        ledger.sales.extend((1..MAX_SALES_INDEX_LENGTH).map(|_| IndexEntry::Refund { position: 9, amount: 0 }));
+        ledger.state.sales = SalesSummary::from(&ledger.sales);
+        let requests = [0, 1].map(|index| group.sign_sale_with(index, &[(&ticket, index..index + 1)], |_| {}));
+        let items = requests.iter().map(|request| Item::Sale(Box::new(request.clone()))).collect();
+        let records = group.execute_event(group.sign_event(FOUNDER, items));
+        assert_eq!((records.len(), &records[1].body), (2, &RecordBody::Dissolved));
+        assert_eq!(
+            requests.map(|request| group.ledger.find_sale_result(&request.terms)),
+            [Some(SaleResult::Applied { position: 0, refunded: 0 }), Some(SaleResult::NeverOrdered)]
+        );
+    }
+}

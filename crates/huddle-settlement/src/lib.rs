@@ -19,7 +19,7 @@ mod withholding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{FIRST_SALE_ACCOUNT, VerifiedStatement};
-use huddle_types::{Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TimestampMs};
+use huddle_types::{Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TimestampMs, TopUp};
 use serde::Serialize;
 
 use crate::coverage::Coverage;
@@ -53,6 +53,9 @@ pub struct Terms {
     pub lost_groups: BTreeSet<GroupId>,
     /// The tickets that the operator sold. Unless this is empty, any other has [`TicketHold::Unlisted`].
     pub issued_tickets: Vec<Ticket>,
+    /// The top-ups that the operator sold. A stall learns of one only when it is spent or redeemed, so its payee gets an
+    /// unused one back only if it is listed here.
+    pub issued_top_ups: Vec<TopUp>,
     /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
     pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
     /// The keys of the tickets that the operator has blocked.

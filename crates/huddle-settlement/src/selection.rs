@@ -136,7 +136,7 @@ impl Selection {
         });
         let mut sales = SaleBook::new(&copies);
         let mut selection = Self::merge_accounts(copies, terms, is_final);
-        selection.unpaid_sales = sales.add_accounts(&mut selection.statement);
+        selection.unpaid_sales = sales.add_accounts(&mut selection.statement, &terms.issued_top_ups);
         let missing_count = selection.unpaid_sales.missing_count;
         selection.reasons.extend((missing_count > 0).then_some(WithholdingReason::MissingSales(missing_count)));
         selection.reasons.extend(sales.take_conflict().map(Box::new).map(WithholdingReason::SaleConflict));

@@ -6,7 +6,7 @@ use huddle_ledger::{Proof, ProofError, VerifiedSaleReceipt, VerifiedStatement, v
 use huddle_settlement::{MissingEvidence, Settlement, Terms, WithholdingReason, compute_remainder, settle};
 use huddle_types::{
     AccountId, Amount, DirectVerifier, Item, Operation, Position, Rejection, SaleReceipt, SaleRefund, SaleRequest,
-    SaleResult, TicketRevocation, TopUp,
+    SaleResult, SecretKey, TicketRevocation, TopUp,
 };
 use proptest::prelude::*;
 
@@ -111,6 +111,28 @@ fn closing_statement_pays_tickets_and_top_ups_net_of_refunds() {
     let payout = settlement.currencies[0].payouts.iter().find(|payout| payout.key == key.get_public_key());
     assert_eq!(payout.map(|payout| payout.amount), Some(350));
     assert_eq!(settlement.groups[0].accounts.len(), 2);
+}
+
+#[test]
+fn listed_top_up_is_paid_back_once_whether_it_was_unused_spent_or_redeemed() {
+    let mut stall = open_stall(0);
+    let member = stall.join_by_invite();
+    let keys = [AccountId(8), AccountId(9), member].map(derive_key);
+    let issue_top_up =
+        |key: &SecretKey, issuer| TopUp::issue(*stall.ledger.group(), key.get_public_key(), 500, 7, &issuer);
+    let mut top_ups = Vec::from_iter(keys.iter().map(|key| issue_top_up(key, derive_operator_key())));
+    top_ups.extend([top_ups[0].clone(), issue_top_up(&derive_key(AccountId(7)), derive_key(FOUNDER))]);
+    stall.submit_operation(member, Operation::Deposit(Box::new(top_ups[2].deposit.clone()))).unwrap();
+    stall.sell(&TestSource::from_top_up(&top_ups[1], keys[1].clone()), 0..200);
+    let complete = close_stall(&mut stall);
+    let partial = read_file(Proof::Statement(Box::new(stall.export_sales_statement(..0)))).unwrap();
+    for (statement, expected, expected_total) in [(complete, [500, 300, 500], 1500), (partial, [500, 0, 500], 1000)] {
+        let settlement = settle(vec![statement], &Terms { issued_top_ups: top_ups.clone(), ..create_terms() });
+        let book = &settlement.currencies[0];
+        let find_payout = |key: &SecretKey| book.payouts.iter().find(|payout| payout.key == key.get_public_key());
+        assert_eq!(keys.each_ref().map(|key| find_payout(key).map_or(0, |payout| payout.amount)), expected);
+        assert_eq!((book.totals.owed, book.totals.deposited), (expected_total, expected_total));
+    }
 }
 
 #[test]

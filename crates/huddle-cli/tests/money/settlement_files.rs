@@ -1,8 +1,9 @@
 //! The files that settlement reads and writes.
 
+use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key};
 use huddle_ledger::testing::{TestGroup, create_genesis};
 use huddle_ledger::{Proof, Statement};
-use huddle_types::AccountId;
+use huddle_types::{AccountId, Operation, SaleResult, TopUp};
 
 use crate::common::{CommandOutput, Network, build_command, wait_until};
 use crate::support::{Operator, get_remaining_value, start_customer};
@@ -24,6 +25,34 @@ async fn unreadable_entries_are_named_and_the_rest_is_settled() {
     assert!(refused_files[3]["reason"].as_str().unwrap().contains("exceeds"));
     assert_eq!(report["groups"][0]["group"], group.ledger.group().to_string());
     operator.run_command("settle files/valid.json absent --json").await.expect_json(1);
+}
+
+#[tokio::test]
+async fn receipts_top_ups_and_conflicting_results_are_settled_from_files() {
+    let (operator, mut stall) = (Operator::create().await, TestGroup::new(create_stall_genesis(0, 0)));
+    let (ticket, issuer) = (TestSource::issue_ticket(0, 1000), derive_operator_key());
+    let (position, request) = stall.sell(&ticket, 0..450);
+    stall.submit_operation(AccountId(0), Operation::Dissolve).unwrap();
+    operator.write_file("stall.json", Proof::Statement(Box::new(stall.export_sales_statement(..))).to_json());
+    for (name, refunded) in [("paid.json", 0), ("refunded.json", 50)] {
+        let receipt = stall.sign_sale_receipt(&request, SaleResult::Applied { position, refunded });
+        operator.write_file(name, Proof::SaleReceipt(Box::new(receipt.endorse(&ticket.key))).to_json());
+    }
+    let top_up = TopUp::issue(*stall.ledger.group(), *ticket.source.get_key(), 2000, 1, &issuer);
+    operator.write_file("top-ups.csv", format!("top_up\n{top_up}\n"));
+    assert!(operator.run_text("verify paid.json").await.contains("purchase of 4.50 EUR"));
+
+    let settle = async |arguments: &str, exit_code| {
+        let line = format!("settle {arguments} --issuer {} --json", issuer.get_public_key());
+        operator.run_command(line).await.expect_json(exit_code)["currencies"][0]["totals"]["owed"].take()
+    };
+    assert_eq!(settle("paid.json", 3).await, 450);
+    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv", 0).await, 2450);
+    assert_eq!(settle("stall.json refunded.json --output result", 3).await, 400);
+    let proof_path = format!("result/proofs/conflicting-results-{}.json", stall.ledger.group());
+    assert!(operator.run_text(format!("verify {proof_path}")).await.contains("with 0.50 EUR REFUNDED"));
+    let line = format!("settle stall.json --issuer {} --top-ups top-ups.csv", operator.issuer);
+    operator.run_command(line).await.expect_text(1);
 }
 
 #[tokio::test]

@@ -14,7 +14,9 @@ use huddle_settlement::{
     GroupSettlement, IncompleteReason, IssuerSettlement, Settlement, Terms, TicketHold, Vendor, WithholdingReason,
     read_statements, settle,
 };
-use huddle_types::{BearerTicket, GroupId, PublicKey, TimestampMs, VendorIdentity, parse_ticket_text};
+use huddle_types::{
+    BearerTicket, DirectVerifier, GroupId, PublicKey, TimestampMs, TopUp, VendorIdentity, parse_ticket_text,
+};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
@@ -58,6 +60,10 @@ pub struct SettleCommand {
     /// repeated
     #[arg(long, value_name = "FILE", requires = "issuer")]
     tickets: Vec<PathBuf>,
+    /// A CSV file with the top-ups that you sold in a column named "top_up", such as one from `huddle issuer top-up --csv`, so
+    /// that unused ones are paid back too; may be repeated
+    #[arg(long, value_name = "FILE", requires = "issuer")]
+    top_ups: Vec<PathBuf>,
     /// When the event ended, such as 2027-07-18T23:00+02:00. Each vendor then needs a statement that it saved afterwards;
     /// until then the leftovers are provisional, and the exit status is 3
     #[arg(long = "ended-at", value_name = "TIME", value_parser = parse_time, requires = "vendors")]
@@ -130,6 +136,19 @@ impl SettleCommand {
             terms.registered_groups = read_stall_ids(path)?;
         }
         terms.vendors = read_vendors(&self.vendors, self.issuer)?;
+        let parse_top_up = |text: &str| {
+            let top_up: TopUp = text.parse()?;
+            let is_signed_by = |issuer| {
+                top_up.deposit.signed_total.verify(&top_up.group, &top_up.deposit.payee, &issuer, &DirectVerifier)
+            };
+            anyhow::ensure!(self.issuer.is_some_and(is_signed_by), "it is not signed by --issuer");
+            Ok(top_up)
+        };
+        for path in &self.top_ups {
+            terms
+                .issued_top_ups
+                .extend(read_sheet(path, "top_up", |sheet| sheet.parse_column("top_up", parse_top_up))?);
+        }
         let parse_ticket = |text: &str| {
             let (BearerTicket { ticket, .. }, revocation) = parse_ticket_text(text)?;
             anyhow::ensure!(Some(ticket.issuer) == self.issuer, "its issuer {} differs from --issuer", ticket.issuer);
