@@ -52,6 +52,8 @@ pub struct Link {
     max_payload_bytes: usize,
     bitrate_bps: Option<NonZeroU64>,
     cipher: Cipher,
+    /// `None` on unicast media, where a probe has one receiver and the transport may need its group.
+    probe_cipher: Option<Cipher>,
     /// `None` unless the group is a stall.
     customer_link: Option<CustomerLink>,
     rng: Xoshiro256PlusPlus,
@@ -89,6 +91,7 @@ impl Link {
             medium: config.medium,
             max_payload_bytes: config.max_payload_bytes,
             cipher: Cipher::new(&config.group_key),
+            probe_cipher: (config.medium == Medium::Broadcast).then(Cipher::for_probes),
             customer_link: None,
             channel: ChannelEstimator::new(now, config.medium, Xoshiro256PlusPlus::from_rng(&mut rng)),
             router: Router::new(config.member, Xoshiro256PlusPlus::from_rng(&mut rng)),
@@ -202,6 +205,10 @@ impl Link {
                 true
             }
             Err(error) => {
+                if let Some(header) = self.open_probe(datagram) {
+                    self.channel.handle_shared_probe(now, peer, header, datagram);
+                    return false;
+                }
                 // Customers are no members, so their frames count as another group's traffic.
                 self.channel.record_foreign(now, peer, datagram);
                 match self.customer_link.as_mut().map(|link| link.open_datagram(now, peer, datagram)) {
@@ -496,6 +503,12 @@ impl Link {
         self.reassemblers.remove_expired(now);
     }
 
+    fn open_probe(&self, datagram: &[u8]) -> Option<ProbeHeader> {
+        let (_, packet) = self.probe_cipher.as_ref()?.open_datagram(datagram).ok()?;
+        let (Header::Probe(header), _) = decode_packet(&packet).ok()? else { return None };
+        Some(header)
+    }
+
     fn handle_plaintext(
         &mut self,
         now: Instant,
@@ -638,7 +651,9 @@ impl Link {
         for index in 0..plan.probe_count {
             let mut packet = encode_packet(Header::Probe(ProbeHeader { train_id: plan.train_id, index }), &[]);
             packet.resize(plan.datagram_bytes.saturating_sub(SEAL_OVERHEAD_BYTES).max(packet.len()), 0);
-            self.send_plaintext(destination, TrafficClass::Excess, Content::Packet, &packet);
+            let payload =
+                self.probe_cipher.as_mut().unwrap_or(&mut self.cipher).seal_datagram(Content::Packet, &packet);
+            self.send_datagram(destination, TrafficClass::Excess, payload);
         }
     }
 
@@ -654,8 +669,12 @@ impl Link {
     }
 
     fn send_plaintext(&mut self, destination: Destination, class: TrafficClass, content: Content, plaintext: &[u8]) {
-        let destination = self.resolve_destination(destination);
         let payload = self.cipher.seal_datagram(content, plaintext);
+        self.send_datagram(destination, class, payload);
+    }
+
+    fn send_datagram(&mut self, destination: Destination, class: TrafficClass, payload: Vec<u8>) {
+        let destination = self.resolve_destination(destination);
         self.channel.record_sent(self.now, destination, class, payload.len());
         tracing::trace!(?class, ?destination, byte_count = payload.len(), "sending a datagram");
         self.statistics.sent_count += 1;

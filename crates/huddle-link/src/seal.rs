@@ -16,6 +16,8 @@ const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;
 /// The hint of all stalls' customer datagrams, which no group has.
 pub(crate) const CUSTOMER_HINT: u8 = GROUP_HINT_MASK;
+/// The same for all groups' probes on a broadcast medium.
+const PROBE_HINT: u8 = CUSTOMER_HINT - 1;
 const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 8;
 
@@ -52,7 +54,7 @@ pub(crate) fn get_datagram_count(datagram: &[u8]) -> Option<u8> {
 pub(crate) struct Cipher {
     mac_key: [u8; 32],
     stream_key: [u8; 32],
-    /// Lets a receiver reject the datagrams of 30 in 31 other groups without hashing them.
+    /// Lets a receiver reject the datagrams of 29 in 30 other groups without hashing them.
     group_hint: u8,
     sealed_count: u8,
 }
@@ -62,7 +64,7 @@ impl Cipher {
         Self {
             mac_key: blake3::derive_key("huddle link v1 mac", &group_key.0),
             stream_key: blake3::derive_key("huddle link v1 stream", &group_key.0),
-            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % CUSTOMER_HINT,
+            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % PROBE_HINT,
             sealed_count: 0,
         }
     }
@@ -70,6 +72,11 @@ impl Cipher {
     /// Returns a cipher whose datagrams every receiver recognizes as customer traffic.
     pub fn for_customers(key: &GroupKey) -> Self {
         Self { group_hint: CUSTOMER_HINT, ..Self::new(key) }
+    }
+
+    /// Returns the cipher with a public key, with which every group measures every group's probes.
+    pub fn for_probes() -> Self {
+        Self { group_hint: PROBE_HINT, ..Self::new(&GroupKey([0; 32])) }
     }
 
     pub fn seal_datagram(&mut self, content: Content, plaintext: &[u8]) -> Vec<u8> {

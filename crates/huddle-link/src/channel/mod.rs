@@ -61,6 +61,9 @@ const INITIAL_DELIVERY_RATIO: f64 = 0.8;
 const MIN_DELIVERY_RATIO: f64 = 0.25;
 /// A train that loses much more than other traffic may have skipped indices in order to look fast.
 const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
+/// It counts nevertheless, with this relative error, if it is this many times slower than the estimate.
+const LOSSY_TRAIN_ERROR: f64 = 0.35;
+const MIN_REFUTING_FACTOR: f64 = 2.0;
 /// A neighbor's reports and trains keep an estimate below its initial value for only this long after its last datagram.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The mean number of turns before a train that is due by time, so that two voters rarely send one at once.
@@ -115,9 +118,6 @@ pub(crate) struct TrainPlan {
 #[derive(Default)]
 struct Neighbor {
     reports: ReportHistory,
-    train: Option<TrainReceiver>,
-    /// When its last probe arrived.
-    probed_at: Option<Instant>,
     /// Datagrams sent to this neighbor alone, modulo 2^16.
     sent_count: u16,
     /// When it last sent a pull, an answer or a message.
@@ -132,6 +132,8 @@ pub(crate) struct ChannelEstimator {
     max_voter_count: usize,
     rng: Xoshiro256PlusPlus,
     neighbors: PeerTable<Neighbor>,
+    /// The train in progress of each recent sender of probes, which may belong to another group.
+    trains: PeerTable<Option<TrainReceiver>>,
     samples: SampleWindow,
     load: LoadMeter,
     /// How many members may still wait for the channel, although this node no longer hears them.
@@ -194,6 +196,7 @@ impl ChannelEstimator {
             broadcast_count: rng.random(),
             rng,
             neighbors: PeerTable::default(),
+            trains: PeerTable::default(),
             samples: SampleWindow::default(),
             shares,
             load,
@@ -376,16 +379,24 @@ impl ChannelEstimator {
         }
     }
 
+    /// Accounts for and measures a probe of any group.
+    pub fn handle_shared_probe(&mut self, now: Instant, peer: PeerId, header: ProbeHeader, datagram: &[u8]) {
+        match self.neighbors.get(peer) {
+            Some(_) => self.record_received(now, peer, TrafficClass::Excess, datagram.len()),
+            None => self.record_foreign(now, peer, datagram),
+        }
+        self.handle_probe(now, peer, header, datagram.len());
+    }
+
     pub fn handle_probe(&mut self, now: Instant, peer: PeerId, header: ProbeHeader, datagram_bytes: usize) {
         self.recovery.record_probe(now, false);
-        let neighbor = self.neighbors.get_or_insert(now, peer);
-        neighbor.probed_at = Some(now);
-        let train = neighbor.train.get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
+        let train =
+            self.trains.get_or_insert(now, peer).get_or_insert_with(|| TrainReceiver::new(header, datagram_bytes));
         train.record_probe(now, header, datagram_bytes, self.heard);
     }
 
     pub fn get_last_probe_time(&self, peer: PeerId) -> Option<Instant> {
-        self.neighbors.get(peer)?.probed_at
+        self.trains.get_use_time(peer)
     }
 
     pub fn handle_report(&mut self, now: Instant, peer: PeerId, report: Report) {
@@ -433,7 +444,7 @@ impl ChannelEstimator {
     ) -> Option<TrainPlan> {
         let may_overlap = self.medium == Medium::SharedUnicast
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
-            || self.neighbors.values().any(|peer| peer.train.is_some());
+            || self.trains.values().any(Option::is_some);
         let is_due = self.recovery.is_train_due(now);
         let frames_per_train = if is_due { TURNS_PER_DUE_TRAIN } else { FRAMES_PER_TRAIN[self.pooled_sample_count] };
         let frames_per_train = frames_per_train.max(u32::from(may_overlap) * OVERLAP_BACKOFF * FRAMES_PER_TRAIN[0]);
@@ -488,7 +499,11 @@ impl ChannelEstimator {
             self.fit_local_model();
         }
         self.neighbors.remove_expired(now);
-        let is_active = |peer| self.neighbors.get_use_time(peer).is_some_and(|time| now - time <= SIGNAL_TIMEOUT);
+        self.trains.remove_expired(now);
+        let is_active = |peer| {
+            let heard_at = self.monitor.as_ref().and_then(|monitor| monitor.get_last_heard(peer));
+            heard_at.max(self.neighbors.get_use_time(peer)).is_some_and(|time| now - time <= SIGNAL_TIMEOUT)
+        };
         self.local_model = self.fitted_model.filter(|model| {
             !model.is_much_slower_than(self.initial_model) || self.samples.iter_senders().any(is_active)
         });
@@ -678,8 +693,8 @@ impl ChannelEstimator {
         // Datagrams that collide share their airtime, so counting all of them as cross traffic makes the channel look faster.
         let expected_ratio = self.delivery_ratio.max(if self.is_overloaded() { 1.0 } else { 0.0 });
         let mut has_new_sample = false;
-        for (peer, neighbor) in self.neighbors.iter_mut() {
-            let train = neighbor.train.take_if(|train| train.is_finished(now));
+        for (peer, train) in self.trains.iter_mut() {
+            let train = train.take_if(|train| train.is_finished(now));
             let Some(mut sample) = train.and_then(|train| train.compute_sample()) else { continue };
             if self.medium == Medium::SharedUnicast {
                 // A receiver hears too little of the cross traffic to count it during one train.
@@ -693,7 +708,14 @@ impl ChannelEstimator {
             }
             // Probes that all arrive at one instant have waited for a paused process.
             let has_duration = sample.interval_s != 0.0 || sample.interval_error_s != 0.0;
-            if has_duration && sample.delivery_ratio >= MIN_RELATIVE_TRAIN_DELIVERY * expected_ratio {
+            let is_lossy = sample.delivery_ratio < MIN_RELATIVE_TRAIN_DELIVERY * expected_ratio;
+            // A model that is far too fast overloads the channel, and then every train is lossy.
+            let expected_s = self.pooled_model.compute_airtime_s(sample.probe + sample.cross_traffic);
+            let refutes_model = self.monitor.is_some() && sample.interval_s > MIN_REFUTING_FACTOR * expected_s;
+            if is_lossy {
+                sample.interval_error_s = sample.interval_error_s.hypot(LOSSY_TRAIN_ERROR * sample.interval_s);
+            }
+            if has_duration && (!is_lossy || refutes_model) {
                 self.samples.insert_sample(now, peer, sample);
                 has_new_sample = true;
             }

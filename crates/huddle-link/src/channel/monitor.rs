@@ -134,6 +134,11 @@ impl ChannelMonitor {
         }
     }
 
+    /// Returns when a datagram of any group last arrived from `peer`, if that was recently.
+    pub(super) fn get_last_heard(&self, peer: PeerId) -> Option<Instant> {
+        self.senders.range((peer, 0)..=(peer, u8::MAX)).map(|(_, sender)| sender.heard_at).max()
+    }
+
     /// Returns the fraction of the latest datagrams in range that arrived. It is at least the inverse of [`MAX_GAP`].
     pub fn get_delivery_ratio(&self) -> f64 {
         (self.heard_sum / self.sent_sum).min(1.0)

@@ -1,3 +1,4 @@
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
 use huddle_link::{Recipient, TrafficClass};
@@ -135,6 +136,27 @@ fn overload_by_many_groups_keeps_the_throughput_of_a_contended_channel() {
     let throughput = intact_count as f64 * 0.004 / 10.0;
     assert!(throughput > 0.6, "throughput is {throughput}");
     assert!(network.nodes[0].link.get_backoff_factor() > 1.0);
+}
+
+#[test]
+fn crowd_of_small_groups_corrects_a_supplied_bitrate_that_is_four_times_off() {
+    for supplied_bps in [250_000, 4_000_000] {
+        let mut network = Network::new(RadioConfig { contention: true, ..RadioConfig::default() }, &[4; 20], 1);
+        network.nodes.iter_mut().for_each(|node| node.link.set_bitrate(NonZeroU64::new(supplied_bps).unwrap()));
+        assert_eq!(network.nodes[0].link.get_channel_estimate().bytes_per_s.round(), supplied_bps as f64 / 8.0);
+        // Groups that start in the same slot would collide at every turn of this stand-in.
+        for group in 0..20 {
+            network.start_gossip(group);
+            network.run_for(0.013);
+        }
+        network.run_for(30.0);
+        for node in &network.nodes {
+            let estimate = node.link.get_channel_estimate();
+            let airtime_s = (GOSSIP_BYTES as f64 + estimate.frame_overhead_bytes) / estimate.bytes_per_s;
+            let ratio = airtime_s / ((GOSSIP_BYTES + 110) as f64 * 8e-6);
+            assert!((0.8..1.4).contains(&ratio), "supplied_bps={supplied_bps}: {estimate:?}");
+        }
+    }
 }
 
 #[test]
