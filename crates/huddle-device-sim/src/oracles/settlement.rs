@@ -220,7 +220,12 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
     for vendor in 0..world.vendors.len() {
         let sales = sum_sales(world, |group, _| world.groups[group].vendor == Some(vendor) && stalls.contains(&group));
         let paid = sum_payouts(world, settlement, vendor);
-        if paid != sales {
+        // One vendor's stalls are paid once for the offsets of a cloned ticket.
+        let key = world.vendors[vendor].get_key();
+        let disputed: i128 = book.payouts.iter().filter(|payout| payout.key == key).map(|payout| payout.disputed).sum();
+        let is_own = |group: GroupIndex| world.groups[group].vendor == Some(vendor);
+        let cheated_sales = sum_sales(world, |group, customer| is_own(group) && world.has_cloned_ticket(customer));
+        if paid + disputed != sales || disputed > cheated_sales {
             world.report_violation(
                 ORACLE,
                 format_args!("vendor{vendor} sold {sales}, and is paid {paid} with exit status 0"),
