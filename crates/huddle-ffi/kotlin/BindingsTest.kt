@@ -5,6 +5,7 @@ import huddle.HuddleGroup
 import huddle.HuddleNode
 import huddle.engine.EntryKind
 import huddle.engine.ErrorClass
+import huddle.engine.Guest
 import huddle.engine.HuddleException
 import huddle.engine.Participant
 import huddle.engine.Phase
@@ -110,6 +111,28 @@ private suspend fun testKitty(network: Network) {
 private fun runProgram(vararg command: String): String {
     val process = ProcessBuilder(*command).redirectError(ProcessBuilder.Redirect.INHERIT).start()
     return process.inputStream.reader().readText().trim().also { assertEquals(0, process.waitFor()) }
+}
+
+private suspend fun testDebtsAndContinuation(network: Network) {
+    val nodes = listOf(0uL, 1uL, 2uL).map(network::openHostedNode)
+    val (annNode, zoeNode, maxNode) = nodes
+    val (ann, zoe) = formKitty(annNode, zoeNode)
+    maxNode.joinGroup(ann.createInvite(), "Max").waitForPhase(listOf(Phase.VOTING))
+    val participants = pollValue { ann.listMembers().takeIf { it.size == 3 } }.map { Participant(it.key, 1u) }
+    ann.applyRequest(Request.SplitWithGuests(400u, participants, listOf(Guest("Dora", 1u)), "Tent"))
+    pollValue { zoe.listPaymentRequests().singleOrNull { it.isExpense } }
+    maxNode.stopNode()
+    zoe.submitRequest("lunch", Request.Transfer(ann.getStatus().key, 700u, ""))
+    val provisional = pollValue { annNode.getDebts(ann.getId()).takeIf { it.provisionalEntries.size == 1 } }
+    val expected = mapOf("Ann" to 1000L, "Zoë 🎪" to -800L, "Max" to -100L, "Dora" to -100L)
+    assertEquals(true to expected, provisional.isProvisional to provisional.positions.associate { it.party.name to it.net })
+
+    val continuation = zoeNode.continueGroup(zoe.getId())
+    assertEquals(continuation.getId(), zoeNode.continueGroup(zoe.getId()).getId())
+    val debts = pollValue { zoeNode.getDebts(continuation.getId()).takeIf { it.carriedEntries.size == 1 } }
+    assertEquals(expected, debts.positions.associate { it.party.name to it.net })
+    continuation.applyRequest(checkNotNull(debts.expenses.single().cancelRequest))
+    assertEquals(-700L, zoeNode.getDebts(zoe.getId()).positions.single { it.party.name == "Zoë 🎪" }.net)
 }
 
 private suspend fun testStall(network: Network, program: String) {
@@ -306,6 +329,7 @@ fun main(arguments: Array<String>): Unit = runBlocking {
     val tests: Map<String, suspend (Network) -> Unit> = mapOf(
         "bad_input" to { testBadInput(it) },
         "kitty" to { testKitty(it) },
+        "debts_and_continuation" to { testDebtsAndContinuation(it) },
         "stall" to { testStall(it, program) },
         "vendor" to { testVendor(it, program) },
         "late_sale" to { testLateSale(it, program) },

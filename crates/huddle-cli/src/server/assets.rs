@@ -26,6 +26,8 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/attempts.js",
     "wallet/codes.js",
     "wallet/components.js",
+    "wallet/continuation.js",
+    "wallet/debts.js",
     "wallet/dialog.js",
     "wallet/entry-feed.js",
     "wallet/group.js",

@@ -55,12 +55,13 @@ test("a split shows its total, memo and each share's state, also afterwards", as
     [ben, "Pay"],
     [dev, "Decline"],
   ])) {
-    await clickButton(await waitForItem(page, "Payment requests", "Groceries", "25.00 EUR"), answer);
+    await selectTab(page, "Debts");
+    await clickButton(await waitForItem(page, "Expenses", "Groceries", "25.00 EUR"), answer);
     await submitForm(page);
   }
-  await cleo.getByRole("list", { name: "Payment requests" }).waitFor({ state: "hidden" });
+  for (const name of ["Ann", "Ben"]) await waitForItem(cleo, "Activity", `From ${name}`, "Share of “Groceries”");
   await waitForItem(cleo, "Activity", "Dev declined", "25.00 EUR");
-  await (await waitForItem(cleo, "Activity", "You requested")).click();
+  await (await waitForItem(cleo, "Activity", "You split 100.00 EUR")).click();
   await cleo
     .getByRole("dialog")
     .getByText(/Total100\.00 EUROwn part25\.00 EURMemo“Groceries”/)
@@ -84,11 +85,12 @@ test("a split needs another member, can leave members out, and can be withdrawn"
   await saveScreenshot(ben, "split-refused");
   await ben.getByRole("checkbox", { name: "Dev" }).check();
   await submitForm(ben);
-  await waitForItem(dev, "Payment requests", "Taxi", "15.00 EUR");
-  await clickButton(await waitForItem(ben, "Payment requests", "Taxi"), "Withdraw");
+  await waitForItem(dev, "Expenses", "Taxi", "Dev 15.00 EUR");
+  await clickButton(await waitForItem(ben, "Expenses", "Taxi"), "Withdraw");
   await submitForm(ben);
+  for (const page of [ben, dev]) await selectTab(page, "Activity");
   await waitForItem(dev, "Activity", "Ben withdrew a request");
-  await (await waitForItem(dev, "Activity", "Request by Ben")).click();
+  await (await waitForItem(dev, "Activity", "paid by Ben")).click();
   await waitForItem(dev, "Shares", "Dev", "15.00 EUR", "Withdrawn");
   await clickButton(dev, "Close");
 });
@@ -98,6 +100,7 @@ test("every member sees a vote to dissolve", async () => {
   await clickButton(dev, "Dissolve the group");
   await submitForm(dev);
   await ben.getByText("1 of 3 votes to dissolve the groupVoted so far: Dev.").waitFor();
+  await selectTab(ann, "Members");
   await waitForItem(ann, "Members", "Dev", "Voted to dissolve");
   await saveScreenshot(ann, "dissolve-vote");
 });
@@ -114,11 +117,13 @@ test("the last host must hand over to leave, and the new host appoints another",
   await clickButton(await waitForItem(cleo, "Members", "Ben"), "Make a host");
   await submitForm(cleo);
   await waitForItem(ben, "Activity", "You are now a host");
-  await ben.getByRole("button", { name: "Invite" }).waitFor();
+  await clickButton(ben, "Invite");
+  await ben.getByRole("textbox", { name: "Invite text" }).waitFor();
+  await clickButton(ben, "Close");
 });
 
 test("the closing statement says who pays whom as `huddle settle` does, with the founder's cash", async () => {
-  await clickButton(cleo, "Request");
+  await clickButton(cleo.getByRole("navigation"), "Request");
   await submitForm(cleo, { "Request from": "Dev", Amount: "8", Memo: "Ice" });
   await waitForItem(dev, "Payment requests", "Ice");
   await selectTab(ben, "More");
@@ -129,6 +134,7 @@ test("the closing statement says who pays whom as `huddle settle` does, with the
   await waitForItem(ben, "Who pays whom", "Ann pays Cleo", "50.00 EUR");
   await waitForItem(ben, "Balances", "Ann", "Holds 150.00 EUR", "Owes 175.00 EUR");
   await waitForItem(ben, "Unpaid requests", "Cleo asked Dev", "Ice", "8.00 EUR");
+  await waitForItem(ben, "Balances", "Dev", "Has not paid requests of 8.00 EUR", "Open requests");
   await saveScreenshot(ben, "who-pays-whom");
   const settlement = await runCommand("settle", await downloadFile(ben, "Save the statement"));
   assert.match(settlement, /Ann @0 +Ben @\d +125\.00 EUR\n.*Ann @0 +Cleo @\d +50\.00 EUR/);
@@ -148,7 +154,7 @@ test("a member deletes the finished group", async () => {
   assert.equal(await ben.getByText("Camp").count(), 0);
 });
 
-test("a refunded share reads as refunded, and an unpaid one is named before and after the dissolution", async () => {
+test("a refunded share reads as refunded, and an unpaid one counts after the dissolution", async () => {
   const radio = await startRadio();
   const [fay, gus, hal] = [
     await openNewWallet("fay", radio),
@@ -163,23 +169,25 @@ test("a refunded share reads as refunded, and an unpaid one is named before and 
   await selectTab(hal, "Activity");
   await clickButton(hal, "Split");
   await submitForm(hal, { Amount: "9000", Memo: "Fuel" });
-  await clickButton(await waitForItem(fay, "Payment requests", "Fuel"), "Pay");
+  await selectTab(fay, "Debts");
+  await clickButton(await waitForItem(fay, "Expenses", "Fuel"), "Pay");
   await submitForm(fay);
+  await selectTab(fay, "Activity");
   await (await waitForItem(hal, "Activity", "From Fay")).click();
   await clickButton(hal, "Refund");
   await submitForm(hal);
   await waitForItem(fay, "Activity", "Refund from Hal");
-  await (await waitForItem(fay, "Activity", "Request by Hal")).click();
+  await (await waitForItem(fay, "Activity", "paid by Hal")).click();
   await waitForItem(fay, "Shares", "Fay", "Refunded");
   await clickButton(fay, "Close");
 
   await selectTab(fay, "More");
   await clickButton(fay, "Dissolve the group");
-  await fay.getByText(/Unpaid requests of 3.?000 JPY can no longer be paid/).waitFor();
+  await fay.getByText("Open shares of expenses count toward who pays whom.").waitFor();
   await submitForm(fay);
   await clickButton(fay, "Closing statement");
-  await fay.getByText(/Only the unpaid requests below are open: 3.?000 JPY/).waitFor();
-  await waitForItem(fay, "Balances", "Gus", "Has not paid requests of", "Open requests");
-  await waitForItem(fay, "Balances", "Hal", "Has asked for", "Open requests");
+  await waitForItem(fay, "Who pays whom", "Gus pays Hal", "3000 JPY");
+  await waitForItem(fay, "Balances", "Gus", "Owes 3000 JPY");
+  await waitForItem(fay, "Balances", "Hal", "Is owed 3000 JPY");
   await waitForItem(fay, "Balances", "Fay", "Even");
 });

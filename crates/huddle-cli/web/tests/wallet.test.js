@@ -118,7 +118,8 @@ test("a debtor declines a request and pays its share of a split", async () => {
   await clickButton(ann, "Split");
   await saveScreenshot(ann, "split");
   await submitForm(ann, { Amount: "30", Memo: "Dinner" });
-  const share = await waitForItem(ben, "Payment requests", "Dinner", "15.00 EUR");
+  await selectTab(ben, "Debts");
+  const share = await waitForItem(ben, "Expenses", "Dinner", "15.00 EUR");
   await saveScreenshot(ben, "requests");
   await clickButton(request, "Decline");
   await submitForm(ben);
@@ -127,6 +128,7 @@ test("a debtor declines a request and pays its share of a split", async () => {
   await waitForItem(ann, "Activity", "From Ben", "+15.00 EUR", "Final");
   await ben.getByRole("list", { name: "Payment requests" }).waitFor({ state: "hidden" });
   await ben.getByText("55.00 EUR spendable").waitFor();
+  await selectTab(ben, "Activity");
 });
 
 test("a payee refunds part of a payment, and the payer saves a receipt that verifies", async () => {

@@ -91,8 +91,9 @@ function createFeedRows(group, feed, entries, emptyText) {
  * @param {Schemas["EntryView"]} entry
  * @returns {boolean} False if another entry shows the same effect, or the entry means nothing to this user.
  */
-function isListed(group, { kind, result, counterparty }) {
-  if (kind === "void") return false;
+function isListed(group, { kind, result, counterparty, reason }) {
+  // A restart replaces the voter id, which is no change for the member.
+  if (kind === "void" || (kind === "voter_removed" && reason === "replaced")) return false;
   if (group.status.is_customer) return kind === "transfer" || kind === "deposit";
   const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
   return result !== "applied" || !(isOwnDeposit || ["resume", "barrier", "suspend", "leave"].includes(kind));
@@ -218,11 +219,14 @@ function summarizeRequest(group, request) {
       memo: quoteMemo(reference),
     };
   }
-  if ("split" in request) {
-    const { participants, total, reference } = request.split;
+  if ("carry" in request) return { title: "Change to an entry of an earlier group" };
+  if ("split" in request || "split_with_guests" in request) {
+    const { participants, total, reference, guests } =
+      "split" in request ? { ...request.split, guests: [] } : request.split_with_guests;
     const names = participants
       .filter(({ account }) => account !== group.status.key)
-      .map(({ account }) => group.formatKey(account));
+      .map(({ account }) => group.formatKey(account))
+      .concat(guests.map(({ name }) => name));
     return {
       title: `Split with ${formatList(names, MAX_LISTED_NAMES)}`,
       amount: group.formatMoney(total),
@@ -273,9 +277,9 @@ function summarizeEntry(group, entry) {
     return { title: isOwnTopUp ? noun : `${noun} for ${group.formatAccount(counterparty)}`, amount: money };
   }
   if (kind === "cancel_request") return summarizeAnswer(group, entry.request_position ?? 0, false);
-  // The entry's amount is the sum of all shares, not what this account owes.
-  if (kind === "request")
-    return { title: isOwn ? `You requested ${money}` : `Request by ${group.formatAccount(account)}`, memo };
+  if (kind === "request") return { ...summarizeRequestEntry(group, entry), memo };
+  if (kind === "carried") return { title: money ? "Entered again" : "You cancelled an expense", amount: money, memo };
+  const requestMemo = quoteMemo(group.answeredRequests.get(entry.request_position ?? -1)?.reference);
   if (kind === "funded") return { title: "Money added", amount: `+${money}` };
   if (kind === "returned") return { title: "Back on your ticket", amount: `−${money}` };
   if (kind === "share_declined" || kind === "share_withdrawn") {
@@ -283,6 +287,7 @@ function summarizeEntry(group, entry) {
     return {
       title: `${subject} ${kind === "share_declined" ? "declined a share" : "withdrew a request"}`,
       amount: money,
+      memo: requestMemo,
     };
   }
   if (kind === "refund_funded") return { title: "Refund taken from the takings", amount: money };
@@ -299,8 +304,26 @@ function summarizeEntry(group, entry) {
     return { title, amount: signedMoney, memo, customer: group.isStaff() ? party : undefined };
   }
   const [outgoing, incoming] = isRefund ? ["Refund to", "Refund from"] : ["To", "From"];
-  const purpose = typeof entry.request_position === "number" ? "Share of a request" : undefined;
+  const purpose = typeof entry.request_position === "number" ? `Share of ${requestMemo || "a request"}` : undefined;
   return { title: `${isOutgoing ? outgoing : incoming} ${party}`, amount: signedMoney, memo: memo || purpose };
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["EntryView"]} entry Its amount is the sum of the accounts' shares, not what this account owes.
+ * @returns {Summary}
+ */
+function summarizeRequestEntry(group, { position, account, amount }) {
+  const request = group.answeredRequests.get(position);
+  const total = group.formatMoney(request?.total ?? amount ?? 0);
+  if (account?.key === group.status.key)
+    return { title: `You ${request?.is_expense ? "split" : "requested"} ${total}` };
+  const share = request?.shares.find(({ debtor }) => debtor.key === group.status.key);
+  const name = group.formatAccount(account);
+  return {
+    title: request?.is_expense ? `Your share of ${total} paid by ${name}` : `Request by ${name}`,
+    amount: share && group.formatMoney(share.amount),
+  };
 }
 
 /**

@@ -42,7 +42,17 @@ function getRepeatKey(request) {
   if ("deposit" in request) return `deposit ${request.deposit.account} ${request.deposit.amount}`;
   if ("refund" in request) return `refund ${request.refund.position} ${request.refund.amount}`;
   if ("request_payment" in request) return `request ${request.request_payment.payer} ${request.request_payment.amount}`;
-  return "split" in request ? `split ${request.split.total}` : undefined;
+  const total = getExpenseTotal(request);
+  return total === undefined ? undefined : `split ${total}`;
+}
+
+/**
+ * @param {Schemas["Request"]} request
+ * @returns {number | undefined} The total, if `request` is a split among listed participants.
+ */
+export function getExpenseTotal(request) {
+  if ("split" in request) return request.split.total;
+  return "split_with_guests" in request ? request.split_with_guests.total : undefined;
 }
 
 /**
@@ -135,7 +145,7 @@ async function* iterateSubmittedEntries(groupPath) {
  */
 export async function findAppliedAttempt(groupPath, request, isCandidate = () => true) {
   const key = getRepeatKey(request);
-  const isPaymentRequest = "split" in request || "request_payment" in request;
+  const isPaymentRequest = getExpenseTotal(request) !== undefined || "request_payment" in request;
   for await (const entry of iterateSubmittedEntries(groupPath)) {
     const isComparable = isPaymentRequest ? entry.kind === "request" : key?.endsWith(` ${entry.amount}`);
     if (entry.result !== "applied" || !isComparable || !isCandidate(entry)) continue;
@@ -275,6 +285,15 @@ export class FormAttempts {
         : "The first attempt went through";
     const location = attempt.isAtOtherStall ? " at this vendor’s other stall" : "";
     throw new Error(`${outcome}${location} on ${formatTime(entry.unix_time_ms)}. This would be a second one.`);
+  }
+
+  /**
+   * Throws `warning`, unless there is none or the user has confirmed it.
+   * @param {string | undefined} warning
+   * @returns {void}
+   */
+  checkWarning(warning) {
+    if (warning && !this.#requestConfirmation(warning, "Add it anyway")) throw new Error(warning);
   }
 
   /**

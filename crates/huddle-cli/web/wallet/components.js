@@ -72,6 +72,16 @@ export function createRow({ key, title, details = [], aside, click, footer }) {
 }
 
 /**
+ * @param {string} title
+ * @param {Element[]} rows
+ * @returns {Element[]} Nothing if there are no rows.
+ */
+export function createSection(title, rows) {
+  const list = createElement("ul", { class: "card rows", "aria-label": title }, ...rows);
+  return rows.length > 0 ? [createElement("h3", {}, title), list] : [];
+}
+
+/**
  * @param {Record<string, Child>} values Terms with an empty value are omitted.
  * @param {string} className
  * @returns {HTMLElement}

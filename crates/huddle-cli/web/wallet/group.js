@@ -14,6 +14,8 @@ import { fetchPurchases } from "./visit.js";
 
 /** Other members' balances and the list of missing voters change with no line on the stream. */
 export const POLL_INTERVAL_MS = 2000;
+/** Twice the time for which a wake keeps the radio on if no member answers. */
+const LEFT_WAKE_INTERVAL_MS = 20_000;
 const MIN_REFRESH_INTERVAL_MS = 100;
 export const MAX_PAGE_SIZE = 1000;
 /** `AccountLabel::NO_ACCOUNT`: a customer that holds no ledger. Its key is that of its first ticket. */
@@ -43,6 +45,21 @@ export function findReplacement(groups, groupId) {
   return groups.find(
     (other) => !other.is_customer && other.stall?.previous_group === groupId && (isTill(other) || !isWorkingTill),
   );
+}
+
+/**
+ * @param {Schemas["Status"][]} groups
+ * @param {Schemas["Status"]} status
+ * @returns {Schemas["Status"] | undefined} The latest of `groups` that continues the kitty of `status` and has not ended.
+ */
+export function findSuccessor(groups, { group_id: groupId, continuation }) {
+  /** @type {(status: Schemas["Status"]) => number} */
+  const getGeneration = (status) => status.continuation?.generation ?? 0;
+  const firstGroupId = continuation?.first_group_prefix ?? groupId;
+  return groups
+    .filter((other) => other.continuation && firstGroupId.startsWith(other.continuation.first_group_prefix))
+    .filter((other) => getGeneration(other) > (continuation?.generation ?? 0) && !ENDED_PHASES.includes(other.phase))
+    .sort((left, right) => getGeneration(right) - getGeneration(left))[0];
 }
 
 /**
@@ -83,6 +100,10 @@ export class Group extends EventTarget {
   stallCode;
   /** @type {Schemas["Status"] | undefined} The stall on this device that replaces this one. */
   replacement;
+  /** @type {Schemas["Status"] | undefined} The kitty on this device that continues this one. */
+  successor;
+  /** @type {Schemas["DebtsView"] | undefined} Absent for a customer and for a vendor's staff. */
+  debts;
   /** @type {Map<string, Submission>} The submissions that no entry describes: the pending ones, and those given up. */
   submissions = new Map();
   /** @type {Set<string>} The submissions that this screen has sent or listed as pending, and not yet listed as final. */
@@ -95,7 +116,7 @@ export class Group extends EventTarget {
   forkProofs = [];
   /** @type {Schemas["PaymentRequestView"][]} */
   requests = [];
-  /** @type {Map<number, Schemas["PaymentRequestView"] | undefined>} The requests that rows answer, as first fetched. */
+  /** @type {Map<number, Schemas["PaymentRequestView"] | undefined>} The requests that rows show or answer, as first fetched. */
   answeredRequests = new Map();
   /** @type {Map<number, Schemas["EntryView"] | undefined>} The payments that `submissions` refund, as first fetched. */
   refundedPayments = new Map();
@@ -125,10 +146,19 @@ export class Group extends EventTarget {
    */
   async followUpdates(signal, onError) {
     void this.#shareStream(signal);
-    // A member that has left and a stall's customer fetch later refunds only on request.
-    if (this.status.is_visit ? !this.initialSubmission : this.status.phase === "left")
-      await this.sendCommand("wake").catch(onError);
+    // A stall's customer and a member that has left fetch later refunds, and the dissolution, only on request.
+    if (this.status.is_visit && !this.initialSubmission) await this.sendCommand("wake").catch(onError);
+    let wakeTimeMs = 0;
     while (!signal.aborted) {
+      if (
+        !this.status.is_visit &&
+        this.status.phase === "left" &&
+        performance.now() >= wakeTimeMs &&
+        !document.hidden
+      ) {
+        wakeTimeMs = performance.now() + LEFT_WAKE_INTERVAL_MS;
+        await this.sendCommand("wake").catch(onError);
+      }
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(
         () => signal.aborted || this.dispatchEvent(new Event("change")),
@@ -196,6 +226,7 @@ export class Group extends EventTarget {
     if (this.status.is_visit) this.purchases = await fetchPurchases(this.status.group_id);
     this.ticketList = await fetchTickets(this.status.settings);
     await this.#loadReferences();
+    if (!this.status.is_customer && !this.isVendorStaff()) await this.#loadKitty();
     if (this.isStaff()) await this.#loadStall();
     for (const entry of this.history.entries) this.unconfirmedIds.delete(entry.submission_id ?? "");
   }
@@ -219,10 +250,11 @@ export class Group extends EventTarget {
    */
   async #loadReferences() {
     const requests = [...this.submissions.values()].map(({ request }) => request);
-    const cancellations = this.history.entries.filter(({ kind }) => kind === "cancel_request");
+    const applied = this.history.entries.filter(({ kind, result }) => kind === "request" && result === "applied");
     for (const position of [
       ...requests.map(getAnsweredPosition),
-      ...cancellations.map((each) => each.request_position),
+      ...this.history.entries.map((each) => each.request_position),
+      ...applied.map((each) => each.position),
     ]) {
       if (typeof position === "number" && !this.answeredRequests.get(position))
         this.answeredRequests.set(
@@ -237,6 +269,12 @@ export class Group extends EventTarget {
           await this.fetchEntry(request.refund.position).catch(() => undefined),
         );
     }
+  }
+
+  /** @returns {Promise<void>} */
+  async #loadKitty() {
+    this.debts = await fetchJson("GET", `${this.path}/debts`);
+    this.successor = findSuccessor((await fetchJson("GET", "/v1/groups")).groups, this.status);
   }
 
   /** @returns {Promise<void>} */

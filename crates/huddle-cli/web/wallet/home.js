@@ -6,7 +6,7 @@ import { fetchJson } from "../common/http.js";
 import { scanCode } from "./codes.js";
 import { createBadge, createNotice, createRow, saveFile } from "./components.js";
 import { loadDialog } from "./dialog.js";
-import { findReplacement } from "./group.js";
+import { findReplacement, findSuccessor, isOpenPhase } from "./group.js";
 import { openDeleteForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
 import { HELD_VALUE_TEXT } from "./purchase.js";
@@ -27,7 +27,7 @@ export function renderHome({ groups, unavailable }, { tickets, error }, hasEvide
   updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
   updateChildren("home-notices", [
     ...createTicketNotices({ tickets: [], error }),
-    ...groups.filter((status) => status.is_customer && status.pending_count > 0).map(createPendingNotice),
+    ...groups.filter((status) => isPendingShown(status, groups)).map(createPendingNotice),
   ]);
   updateChildren(
     "ticket-list",
@@ -57,12 +57,23 @@ export function renderHome({ groups, unavailable }, { tickets, error }, hasEvide
 }
 
 /**
- * @param {Schemas["Status"]} status Of a stall in which this customer has a pending submission.
+ * @param {Schemas["Status"]} status
+ * @param {Schemas["Status"][]} groups
+ * @returns {boolean} False for a continued kitty, whose entries may stay pending for good, and for a stall's staff.
+ */
+function isPendingShown(status, groups) {
+  return status.pending_count > 0 && (status.is_customer || (!status.stall && !findSuccessor(groups, status)));
+}
+
+/**
+ * @param {Schemas["Status"]} status Of a group in which this account has a pending submission.
  * @returns {Element}
  */
-function createPendingNotice({ settings }) {
-  const title = `A payment at “${settings.name}” is pending`;
-  return createNotice({ tone: "pending", icon: "clock", title, text: HELD_VALUE_TEXT });
+function createPendingNotice({ settings, is_customer: isCustomer }) {
+  const [title, text] = isCustomer
+    ? [`A payment at “${settings.name}” is pending`, HELD_VALUE_TEXT]
+    : [`An entry in “${settings.name}” is pending`, "It may still complete, so do not type it in again."];
+  return createNotice({ tone: "pending", icon: "clock", title, text });
 }
 
 /** @returns {Element[]} */
@@ -110,6 +121,9 @@ function createTicketRow(ticket) {
  */
 function describeRole(status, groups) {
   if (findReplacement(groups, status.group_id)) return "Replaced";
+  if (findSuccessor(groups, status)) return "Continued";
+  if (status.fault?.code === "join_rejected") return "Not admitted";
+  if (!status.stall && isOpenPhase(status.phase) && status.needed_voter_count > 0) return "Too few members in range";
   if (status.stall && status.phase === "dissolved") return "Closed";
   if (!status.stall || !["voting", "following", "resuming"].includes(status.phase)) return formatCode(status.phase);
   return status.is_customer ? "Customer" : "Your stall";

@@ -2,9 +2,11 @@
 
 import { createElement } from "../common/dom.js";
 import { ApiError, fetchJson, sendRequest } from "../common/http.js";
-import { createField, loadDialog, openForm } from "./dialog.js";
+import { formatList } from "../common/format.js";
+import { createContinueButton } from "./continuation.js";
+import { createField, loadDialog, openDialog, openForm } from "./dialog.js";
 import { showGroup, showHome } from "./navigation.js";
-import { createMemberSelect, parseAmount } from "./payments.js";
+import { createMemberSelect, isAway, parseAmount } from "./payments.js";
 import { createCodeDisplay } from "./qr-code.js";
 
 /** @import { Child } from "../common/dom.js" */
@@ -27,11 +29,24 @@ export function openCreateForm() {
       "The most that a member may owe. With 0, members spend only cash that they gave you. It cannot be changed later.",
     ),
   ];
+  /** @type {string[] | undefined} The groups that the device had before the first attempt. */
+  let earlierIds;
   const submit = async () => {
+    /** @type {Schemas["GroupList"]} */
+    const { groups } = await fetchJson("GET", "/v1/groups");
+    earlierIds ??= groups.map((status) => status.group_id);
     /** @type {Schemas["GroupSettings"]} */
     const settings = { name: groupName.value, founder_name: founderName.value, currency: currency.value };
     settings.credit_limit = await parseAmount(creditLimit.value, settings);
-    showGroup(await fetchJson("POST", "/v1/groups", settings));
+    // An attempt whose reply was lost may have created the group.
+    const created = groups.find(
+      ({ group_id: id, settings: other }) =>
+        !earlierIds?.includes(id) &&
+        other.name === settings.name?.trim() &&
+        other.currency === settings.currency?.toUpperCase() &&
+        other.credit_limit === settings.credit_limit,
+    );
+    showGroup(created ?? (await fetchJson("POST", "/v1/groups", settings)));
   };
   openForm({ title: "Create a group", fields, submitLabel: "Create", submit });
 }
@@ -70,6 +85,22 @@ export function openInviteDialog(group) {
 }
 
 /**
+ * Tells a member that is no host how a newcomer gets in.
+ * @param {Group} group
+ * @returns {void}
+ */
+export function openHostDialog(group) {
+  const hosts = group.members.filter((member) => member.is_host);
+  const names = hosts.map((host) => `${group.formatAccount(host)}${isAway(group, host) ? " (away)" : ""}`);
+  const isEveryHostAway = hosts.every((host) => isAway(group, host));
+  const advice = isEveryHostAway
+    ? "Until one is back, add the newcomer to expenses as a guest, or continue in a new group, where you are the host."
+    : "Ask for an invite, or to be made a host.";
+  const text = `Only a host can invite: ${formatList(names, hosts.length)}. ${advice}`;
+  openDialog("Invite a member", createElement("p", {}, text), isEveryHostAway && createContinueButton(group));
+}
+
+/**
  * @param {Group} group
  * @returns {void}
  */
@@ -97,7 +128,8 @@ export function openLeaveForm(group) {
   const successor = createMemberSelect(group, others);
   const hint = "You are the last host. Choose who invites members from now on.";
   const warning =
-    group.requests.length > 0 && createElement("p", {}, "Unpaid requests to or from you can no longer be paid here.");
+    group.requests.length > 0 &&
+    createElement("p", {}, "You can no longer pay or decline requests. Open shares of expenses keep counting.");
   const id = crypto.randomUUID();
   openForm({
     title: "Leave the group",

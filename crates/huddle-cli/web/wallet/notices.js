@@ -4,6 +4,7 @@ import { createButton, createElement } from "../common/dom.js";
 import { capitalizeText, formatCount, formatList } from "../common/format.js";
 import { sendRequest } from "../common/http.js";
 import { createNotice, saveFile } from "./components.js";
+import { createContinueButton } from "./continuation.js";
 import { loadDialog, runAction } from "./dialog.js";
 import { openCancelJoinForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
@@ -187,6 +188,7 @@ function createConditionAction(group) {
   if (phase === "asleep")
     return createButton("Wake up", () => runAction("Wake up", () => group.sendCommand("wake")), "primary");
   if (phase === "joining") return createButton("Cancel the join", () => openCancelJoinForm(group));
+  if (group.debts && group.isOpen() && group.status.needed_voter_count > 0) return createContinueButton(group);
   if (phase === "archived")
     return !isCustomer && createButton("Statement", () => openStatementDialog(group), "primary");
   if (phase === "dissolved")
@@ -202,7 +204,7 @@ function createConditionAction(group) {
  */
 function createWithdrawalNotice({ status: { withdrawn_request: request } }) {
   if (!request) return undefined;
-  const text = `It was pending in the backup that this phone restored. If you still want to ${request}, do that again.`;
+  const text = `It was pending when this phone’s data was restored from a backup, or when another device took over your account. If you still want to ${request}, do that again.`;
   return createNotice({ tone: "pending", icon: "warning", title: `Your request to ${request} was not sent`, text });
 }
 

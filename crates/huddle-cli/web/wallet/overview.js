@@ -5,9 +5,11 @@ import { formatCode } from "../common/format.js";
 import { createActivityRows, createSalesRows } from "./activity.js";
 import { scanCode } from "./codes.js";
 import { createAction, createDescriptionList } from "./components.js";
+import { createContinuationNotices, createContinueButton } from "./continuation.js";
+import { createDebtSections, createNetPosition } from "./debts.js";
 import { runAction } from "./dialog.js";
 import { createMemberRows } from "./members.js";
-import { openDeleteForm, openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
+import { openDeleteForm, openHostDialog, openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
 import { createNotices } from "./notices.js";
 import { openDepositForm, openPayForm } from "./payments.js";
 import { createPurchaseCard, createVerificationBadge } from "./purchase.js";
@@ -41,7 +43,11 @@ export function renderGroup(group) {
     createElement("h1", {}, settings.name),
     hasBadge ? createVerificationBadge(isVerified) : createElement("small", {}, ownName && `${ownName}’s wallet`),
   ]);
-  updateChildren("notices", [...createLateSaleNotices(group), ...createNotices(group)]);
+  updateChildren("notices", [
+    ...createLateSaleNotices(group),
+    ...createContinuationNotices(group),
+    ...createNotices(group),
+  ]);
   updateChildren("stall-code", createStallCode(group));
   updateChildren("balance", isCustomer ? createRemainder(group) : createBalance(group));
   updateChildren(
@@ -49,12 +55,23 @@ export function renderGroup(group) {
     group.status.is_visit ? createVisitCards(group) : [isCustomer && createPurchaseCard(group)],
   );
   updateChildren("actions", createActions(group));
-  updateChildren("requests", group.isOpen() ? group.requests.map((request) => createRequestRow(group, request)) : []);
+  const requests = group.requests.filter((request) => group.isOpen() && !(request.is_expense && group.debts));
+  updateChildren(
+    "requests",
+    requests.map((request) => createRequestRow(group, request)),
+  );
+  updateChildren("debts", createDebtSections(group));
   updateChildren("sales", group.isStaff() ? createSalesRows(group) : []);
   updateChildren("activity", group.isVendorStaff() ? [] : createActivityRows(group));
   updateChildren("members", isCustomer ? [] : createMemberRows(group));
   updateChildren("details", createDetails(group));
-  showTabs({ sales: group.isStaff(), activity: !group.isVendorStaff(), members: !isCustomer, details: true });
+  showTabs({
+    sales: group.isStaff(),
+    activity: !group.isVendorStaff(),
+    debts: Boolean(group.debts),
+    members: !isCustomer,
+    details: true,
+  });
 }
 
 /**
@@ -70,7 +87,7 @@ function showTabs(visibility) {
 
 /**
  * @param {Group} group
- * @returns {(Element | false)[]}
+ * @returns {(Element | false | undefined)[]}
  */
 function createBalance(group) {
   // A vendor shows this screen to customers, so the takings are in the last tab.
@@ -83,6 +100,7 @@ function createBalance(group) {
     createElement("small", {}, label),
     createElement("strong", {}, group.formatMoney(final)),
     group.isOpen() && createElement("small", {}, `${group.formatMoney(group.getSpendable())} spendable${pendingText}`),
+    createNetPosition(group),
   ];
 }
 
@@ -123,7 +141,7 @@ function createActions(group) {
     createAction("Request", "request", () => openRequestForm(group)),
     createAction("Split", "split", () => openSplitForm(group)),
     status.settings.issuer === status.key && createAction("Deposit", "deposit", () => openDepositForm(group)),
-    group.isHost() && createAction("Invite", "invite", () => openInviteDialog(group)),
+    createAction("Invite", "invite", () => (group.isHost() ? openInviteDialog(group) : openHostDialog(group))),
   ];
 }
 
@@ -153,6 +171,7 @@ function createDetails(group) {
     isMember && createStatementButton(),
     canAct && status.phase !== "asleep" && createButton("Go to sleep", () => openSleepForm(group)),
     group.isVendorStaff() && !group.replacement && createButton("Reopen on this device", () => openReopenForm(group)),
+    createContinueButton(group),
     canAct && group.isStaff() && createButton("Block a lost ticket", () => scanCode("block")),
     group.isOpen() &&
       !isTill &&

@@ -3,7 +3,7 @@
 import { createElement } from "../common/dom.js";
 import { formatMoney } from "../common/format.js";
 import { fetchJson } from "../common/http.js";
-import { acknowledgeSubmissions, FormAttempts } from "./attempts.js";
+import { acknowledgeSubmissions, FormAttempts, getExpenseTotal } from "./attempts.js";
 import { createField, openForm } from "./dialog.js";
 import { checkFunds, fetchTickets, waitForCurrentBalance } from "./tickets.js";
 
@@ -76,6 +76,35 @@ export function describeChoice(group, member) {
 }
 
 /**
+ * @param {Group} group
+ * @param {Schemas["MemberView"]} member
+ * @returns {boolean} Whether `member` is asleep or out of range.
+ */
+export function isAway({ status }, { id, key, state, is_asleep: isAsleep }) {
+  const isMissing = status.missing_voters.some((voter) => voter.id === id);
+  return key !== status.key && (state === "suspended" || Boolean(isAsleep) || isMissing);
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["Request"]} request
+ * @returns {string | undefined} Why `request` may count a debt twice.
+ */
+function describeDoubleCount({ debts, status }, request) {
+  const payment = getPayment(request);
+  const amount = payment?.amount ?? getExpenseTotal(request);
+  const ownEntries = debts?.provisional_entries.filter(({ author }) => author.key === status.key) ?? [];
+  if (amount && ownEntries.some((entry) => entry.group_id !== status.group_id && entry.amount === amount))
+    return "Your entry of this amount is pending in the other group, and already counts. This would be a second one.";
+  const shares = debts?.expenses.flatMap((each) =>
+    payment && each.author.key === payment.payee ? each.open_shares : [],
+  );
+  if (shares?.some(({ debtor }) => debtor.key === status.key))
+    return "Your share of their expense already counts, and this payment would add to it. To pay the share or record cash, use the Debts tab.";
+  return undefined;
+}
+
+/**
  * @param {Element} field Of a form.
  * @returns {string[]} The names by which that form selects members.
  */
@@ -99,7 +128,9 @@ export function openSubmissionForm(group, form, buildRequest, getDebit) {
     const request = await buildRequest();
     if (!(await attempts.resolveLastAttempt())) {
       await form.checkRequest?.(request);
-      attempts.checkRepeat(await attempts.findEarlierAttempt(request));
+      const earlierAttempt = await attempts.findEarlierAttempt(request);
+      attempts.checkRepeat(earlierAttempt);
+      if (!earlierAttempt) attempts.checkWarning(describeDoubleCount(group, request));
       const { settings } = group.status;
       const checkDebit = async () => {
         const balance = await fetchJson("GET", `${group.path}/balance`);

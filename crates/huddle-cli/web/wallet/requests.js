@@ -6,7 +6,7 @@ import { fetchJson } from "../common/http.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { createField, openLiveDialog } from "./dialog.js";
 import { getAnsweredPosition } from "./group.js";
-import { createAmountField, createMemberSelect, describeChoice, openSubmissionForm } from "./payments.js";
+import { createAmountField, createMemberSelect, describeChoice, isAway, openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -44,29 +44,36 @@ export function openRequestForm(group) {
 export function openSplitForm(group) {
   const { field, readAmount } = createAmountField(
     group.status.settings,
-    "What you paid in all. Each member approves its own share.",
+    "What you paid in all. The others owe their shares unless they decline.",
   );
   const memo = createElement("input");
   const choices = createElement("fieldset", { class: "field" }, createElement("legend", {}, "Split equally between"));
-  for (const member of group.listOpenMembers()) {
+  const formerMembers = group.members.filter(({ state }) => state === "left");
+  for (const member of [...group.listOpenMembers(), ...formerMembers]) {
+    const hasLeft = member.state === "left";
     const { label, attributes } = describeChoice(group, member);
-    const checkbox = createElement("input", { type: "checkbox", checked: true, ...attributes });
-    choices.append(createElement("label", { class: "choice" }, checkbox, label));
+    const checkbox = createElement("input", { type: "checkbox", checked: !hasLeft, ...attributes });
+    const note = hasLeft ? " (left)" : isAway(group, member) ? " (away)" : "";
+    choices.append(createElement("label", { class: "choice" }, checkbox, `${label}${note}`));
   }
   const checkboxes = [...choices.querySelectorAll("input")];
+  const guestNames = createElement("input");
   const clearButton = createButton("Clear the selection", () => checkboxes.forEach((each) => (each.checked = false)));
   const fields = [
     field,
     createField("Memo", memo),
     checkboxes.length > 2 && clearButton,
     choices,
+    createField("Guests without the app", guestNames, "Optional. Names, separated by commas."),
     !group.hasAllMembers && createElement("small", {}, "This device has not caught up, so this list may lack members."),
   ];
-  openSubmissionForm(group, { title: "Split an expense", fields, submitLabel: "Request the shares" }, async () => {
+  openSubmissionForm(group, { title: "Split an expense", fields, submitLabel: "Record the expense" }, async () => {
     const participants = checkboxes.filter(({ checked }) => checked).map(({ value }) => ({ account: value }));
-    if (participants.every(({ account }) => account === group.status.key))
-      throw new Error("Choose at least one other member.");
-    return { split: { total: await readAmount(), participants, reference: memo.value } };
+    const guests = guestNames.value.split(",").flatMap((name) => (name.trim() ? [{ name: name.trim() }] : []));
+    if (guests.length === 0 && participants.every(({ account }) => account === group.status.key))
+      throw new Error("Choose at least one other member, or add a guest.");
+    const split = { total: await readAmount(), participants, reference: memo.value };
+    return guests.length > 0 ? { split_with_guests: { ...split, guests } } : { split };
   });
 }
 
@@ -129,9 +136,13 @@ export function openRequestDialog(group, position) {
   return openLiveDialog("Request", group, async () => {
     /** @type {Schemas["PaymentRequestView"]} */
     const request = await fetchJson("GET", `${group.path}/requests/${position}`);
-    const ownPart = request.shares.reduce((rest, share) => rest - share.amount, request.total ?? 0);
+    const guestShares = request.guest_shares ?? [];
+    const ownPart = [...request.shares, ...guestShares].reduce(
+      (rest, share) => rest - share.amount,
+      request.total ?? 0,
+    );
     const values = {
-      "Asked by": group.formatAccount(request.payee),
+      [request.is_expense ? "Paid by" : "Asked by"]: group.formatAccount(request.payee),
       Total: typeof request.total === "number" && group.formatMoney(request.total),
       "Own part": ownPart > 0 && group.formatMoney(ownPart),
       Memo: quoteMemo(request.reference),
@@ -144,6 +155,8 @@ export function openRequestDialog(group, position) {
         aside: [group.formatMoney(amount), createBadge(SHARE_BADGES[state])],
       }),
     );
+    for (const { debtor, amount } of guestShares)
+      rows.push(createRow({ key: debtor.name, title: `${debtor.name} (guest)`, aside: [group.formatMoney(amount)] }));
     return [createDescriptionList(values), createElement("ul", { class: "rows", "aria-label": "Shares" }, ...rows)];
   });
 }
@@ -184,7 +197,7 @@ export function createRequestRow(group, { position, payee, reference, shares }) 
  * @param {number} position
  * @returns {boolean}
  */
-function isAnswerPending(group, position) {
+export function isAnswerPending(group, position) {
   return [...group.submissions.values()].some(
     ({ state, request }) => state === "pending" && getAnsweredPosition(request) === position,
   );

@@ -3,7 +3,8 @@
 import { createButton, createElement } from "../common/dom.js";
 import { formatCount, formatError, quoteMemo } from "../common/format.js";
 import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
-import { createNotice, createRow, saveFile } from "./components.js";
+import { createNotice, createRow, createSection, saveFile } from "./components.js";
+import { createExpenseRow, createPaymentRows } from "./debts.js";
 import { createAlert, loadDialog, openForm, runAction } from "./dialog.js";
 import { openSubmissionForm } from "./payments.js";
 
@@ -39,10 +40,20 @@ export async function openDissolveForm(group) {
   // `group.requests` lacks the requests between other members.
   const unpaidTotal = group.status.stall ? 0 : sumUnpaidShares(await fetchJson("GET", `${group.path}/statement`));
   const subject = unpaidTotal > 0 ? `Unpaid requests of ${group.formatMoney(unpaidTotal)}` : "Unpaid requests";
-  const warning = !group.isVendorStaff() && createElement("p", {}, `${subject} can no longer be paid here.`);
+  const expenseText = group.debts?.expenses.length ? " Open shares of expenses count toward who pays whom." : "";
+  const warning =
+    !group.isVendorStaff() && createElement("p", {}, `${subject} can no longer be paid here.${expenseText}`);
   openSubmissionForm(group, { title, fields: [createElement("p", {}, text), warning], submitLabel }, () => ({
     dissolve: {},
   }));
+}
+
+/**
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Schemas["PaymentRequestView"][]} The unpaid requests that do not count toward who pays whom.
+ */
+function listPlainRequests(statement) {
+  return statement.unpaid_requests.filter((request) => !request.is_expense);
 }
 
 /**
@@ -51,7 +62,7 @@ export async function openDissolveForm(group) {
  * @returns {number}
  */
 function sumUnpaidShares(statement, isCounted = () => true) {
-  return statement.unpaid_requests
+  return listPlainRequests(statement)
     .flatMap(({ payee, shares }) => shares.filter(({ debtor }) => isCounted(payee.id, debtor.id)))
     .reduce((sum, share) => sum + share.amount, 0);
 }
@@ -71,7 +82,12 @@ export function openStatementDialog(group) {
           ? { tone: "final", icon: "lock", title: "Closing statement", text: "The group has certified these amounts." }
           : { tone: "pending", icon: "clock", title: "Not closed", text: "Later payments will change these amounts." },
       ),
-      ...createSection("Who pays whom", createPaymentRows(group, statement)),
+      (group.debts?.groups.length ?? 0) > 1 &&
+        createElement("p", {}, "This covers one group. The Debts tab sums all of them, with what was entered again."),
+      group.status.pending_count > 0 &&
+        createElement("p", {}, "Your pending payments and expenses are not included. The Debts tab shows them."),
+      ...createSection("Who pays whom", createStatementPaymentRows(group, statement)),
+      ...createSection("Expenses", statement.debts?.expenses.map((each) => createExpenseRow(group, each, false)) ?? []),
       ...createSection("Unpaid requests, not counted above", createUnpaidRows(group, statement)),
       ...createSection("Balances", createBalanceRows(group, statement)),
       missingCount > 0 &&
@@ -94,40 +110,19 @@ function saveStatement(groupId, statement) {
 }
 
 /**
- * @param {string} title
- * @param {Element[]} rows
- * @returns {Element[]} Nothing if there are no rows.
- */
-function createSection(title, rows) {
-  const list = createElement("ul", { class: "rows", "aria-label": title }, ...rows);
-  return rows.length > 0 ? [createElement("h3", {}, title), list] : [];
-}
-
-/**
  * @param {Group} group
  * @param {Schemas["StatementView"]} statement
  * @returns {Element[]} This account's own payments come first.
  */
-function createPaymentRows(group, statement) {
-  const { payments, missing_account_count: missingCount } = statement;
+function createStatementPaymentRows(group, statement) {
+  const { payments } = statement.debts ?? statement;
   const unpaidTotal = sumUnpaidShares(statement);
   const evenText =
     unpaidTotal > 0
       ? `Only the unpaid requests below are open: ${group.formatMoney(unpaidTotal)}.`
       : "Nobody owes anything.";
-  const emptyText = missingCount > 0 ? "Not known until this device has every account." : evenText;
-  if (payments.length === 0) return group.status.stall ? [] : [createElement("li", { class: "note" }, emptyText)];
-  /** @type {(account: Schemas["AccountLabel"]) => boolean} */
-  const isOwn = (account) => account.key === group.status.key;
-  /** @type {(payment: Schemas["PaymentView"]) => number} */
-  const getRank = ({ payer, payee }) => (isOwn(payer) || isOwn(payee) ? 0 : 1);
-  return payments
-    .toSorted((left, right) => getRank(left) - getRank(right))
-    .map(({ payer, payee, amount }) => {
-      const subject = isOwn(payer) ? "You pay" : `${group.formatAccount(payer)} pays`;
-      const title = `${subject} ${isOwn(payee) ? "you" : group.formatAccount(payee)}`;
-      return createRow({ key: `${payer.id}-${payee.id}`, title, aside: [group.formatMoney(amount)] });
-    });
+  if (payments.length === 0 && group.status.stall) return [];
+  return createPaymentRows(group, statement, payments, evenText);
 }
 
 /**
@@ -136,7 +131,7 @@ function createPaymentRows(group, statement) {
  * @returns {Element[]}
  */
 function createUnpaidRows(group, statement) {
-  return statement.unpaid_requests.flatMap(({ position, payee, reference, shares }) =>
+  return listPlainRequests(statement).flatMap(({ position, payee, reference, shares }) =>
     shares.map(({ debtor, amount }) =>
       createRow({
         key: `${position}-${debtor.id}`,
@@ -156,13 +151,17 @@ function createUnpaidRows(group, statement) {
 function createBalanceRows(group, statement) {
   return statement.balances
     .filter(({ account, balance }) => !group.status.stall || account.id === 0 || balance !== 0)
-    .map(({ account, balance, cash_held: cashHeld, owed_by_issuer: owedByIssuer, net }) => {
+    .map(({ account, balance, cash_held: cashHeld, owed_by_issuer: owedByIssuer, net: signedNet }) => {
+      const shares = statement.debts?.positions.find(({ party }) => party.key === account.key)?.unsigned_shares ?? 0;
+      const net = signedNet + shares;
       const debt = `${net < 0 ? "Owes" : "Is owed"} ${group.formatMoney(Math.abs(net))}`;
       const claimedTotal = sumUnpaidShares(statement, (payeeId) => payeeId === account.id);
       const unpaidTotal = sumUnpaidShares(statement, (_, debtorId) => debtorId === account.id);
       const evenText = claimedTotal + unpaidTotal > 0 ? "Open requests" : "Even";
       const outcome = net !== 0 ? debt : owedByIssuer > 0 ? group.formatMoney(owedByIssuer) : evenText;
       const details = [
+        shares !== 0 &&
+          `${shares < 0 ? "Owes" : "Is owed"} ${group.formatMoney(Math.abs(shares))} in unconfirmed shares`,
         claimedTotal > 0 && `Has asked for ${group.formatMoney(claimedTotal)}, which is unpaid`,
         unpaidTotal > 0 && `Has not paid requests of ${group.formatMoney(unpaidTotal)}`,
         balance !== owedByIssuer && `Balance ${group.formatMoney(balance)}`,

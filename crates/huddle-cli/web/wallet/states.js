@@ -34,7 +34,7 @@ const REASON_TEXTS = {
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
   store_restored: "This phone's records were restored, so it did not send this again.",
   ambiguous_account: "Another member has this name, or one like it. Nothing was paid. Choose the member again.",
-  ambiguous_participants: "A member joined or left around that time. Nobody was asked to pay. Split it again.",
+  ambiguous_participants: "A member joined or left around that time. No share counts. Split it again.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
   ticket_used: "Another device used this ticket here. Pay from that device.",
   deposit_used: "This top-up was already credited.",
@@ -48,7 +48,7 @@ const REASON_TEXTS = {
   recipient_closed: "That member has left. Settle with them directly.",
   account_archived: "That member has been away for long. Try again once they have opened the group.",
   not_host: "Only a host can do this. Ask one.",
-  limit_reached: "Too many open requests, top-ups or tickets. Withdraw a request, or ask the operator.",
+  limit_reached: "Too many open requests, expenses, top-ups or tickets. Withdraw one, or ask the operator.",
 };
 
 /**
