@@ -188,6 +188,14 @@ impl GroupDebts {
     }
 }
 
+impl VerifiedStatement {
+    /// Returns the number of open expenses and carried entries, which affect [`Debts`] and no balance.
+    pub fn count_expense_entries(&self) -> usize {
+        let book = &self.state.v5_extension.expense_book;
+        book.expenses.len() + book.carried_entries.len()
+    }
+}
+
 impl CountedExpense {
     /// Applies the cancellations by `senders`. Returns false if the author has withdrawn the expense.
     fn apply_cancellations(&mut self, senders: &BTreeSet<PublicKey>) -> bool {

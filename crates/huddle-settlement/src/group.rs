@@ -51,6 +51,8 @@ pub struct GroupSettlement {
     /// The shares of payment requests that were neither paid nor cancelled. No debtor has signed them, so `payments`
     /// does not include them.
     pub unpaid_shares: Vec<UnpaidShare>,
+    /// The number of open expenses and carried entries. `payments` omits them, and [`huddle_ledger::Debts`] includes them.
+    pub expense_entry_count: usize,
 }
 
 /// An open share of a payment request.
@@ -162,6 +164,7 @@ impl GroupSettlement {
             uncertified_record_count: statement.uncertified_records().len(),
             payments: clearing.payments,
             unpaid_shares: unpaid_shares.collect(),
+            expense_entry_count: statement.count_expense_entries(),
             accounts,
         };
         let states = Vec::from_iter(certified.iter().map(|&account| (account, get_finding(account))));

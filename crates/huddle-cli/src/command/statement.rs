@@ -15,6 +15,7 @@ use huddle_types::{DirectVerifier, Hash};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
+use super::debts::describe_debts;
 use super::files::{OutputFile, lock_parent_directory, read_file, write_file};
 use super::format::{format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
@@ -149,14 +150,21 @@ fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
     for line in view.balances.iter().filter(|line| line.cash_held > 0) {
         lines.push(format!("{} holds {} in cash.", format_label(&line.account), format_money(line.cash_held)));
     }
-    if !view.payments.is_empty() {
+    let debts = view.debts.as_ref().filter(|debts| !debts.expenses.is_empty());
+    if !view.payments.is_empty() && debts.is_none() {
         let rows = view.payments.iter().map(|payment| {
             [format_label(&payment.payer), format_label(&payment.payee), group.currency.format_money(payment.amount)]
         });
         lines.push(format!("\n{}", format_table(&["PAYER", "PAYS TO", "AMOUNT"], rows)));
     }
-    if !view.unpaid_requests.is_empty() {
-        lines.push(format!("\n{UNPAID_TITLE}\n{}", format_requests(group, &view.unpaid_requests)));
+    lines.extend(debts.map(|debts| format!("\n{}", describe_debts(&group.currency, debts))));
+    let requests = Vec::from_iter(view.unpaid_requests.iter().filter(|request| !request.is_expense).cloned());
+    if !requests.is_empty() {
+        lines.push(format!("\n{UNPAID_TITLE}\n{}", format_requests(group, &requests)));
+    }
+    if group.status.continuation.is_some() || view.carried_entry_count > 0 {
+        lines
+            .push("This covers one group, without what was entered again. `huddle debts` sums all of them.".to_owned());
     }
     if view.missing_account_count > 0 {
         lines.push(format!(

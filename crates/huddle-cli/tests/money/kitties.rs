@@ -63,8 +63,7 @@ async fn shares_of_a_killed_member_and_a_guest_count_in_the_closing_statement() 
     wait_for_debts(&ann, &expected, 0).await;
     ann.run_line("dissolve").await;
 
-    ann.run_text(&["statement", "--output", operator.get_path("Camp.json").to_str().unwrap()]).await;
-    let text = ann.run_text(&["debts"]).await;
+    let text = ann.run_text(&["statement", "--output", operator.get_path("Camp.json").to_str().unwrap()]).await;
     let words = text.split_whitespace().collect::<Vec<_>>().join(" ");
     for part in ["Dev Ann 27.00 EUR", "Eve (guest) Ben 10.00 EUR", "Cy Ben 10.00 EUR declined Fuel"] {
         assert!(words.contains(part), "{part:?} is not in {text}");

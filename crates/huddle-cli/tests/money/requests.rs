@@ -26,9 +26,11 @@ async fn unpaid_share_stays_on_the_statement_and_in_the_settlement() {
     );
     assert!(ann.run_text(&["history"]).await.contains("share declined"));
     let statement = ann.run_text(&["statement", "--output", operator.get_path("Camp.json").to_str().unwrap()]).await;
-    for text in [statement, operator.run_text("settle Camp.json --output settlement").await] {
-        let last_line = text.split_once("Unpaid requests").unwrap().1.lines().last().unwrap();
-        assert!(["Cy", "Ann", "30.00 EUR", "=Groceries"].iter().all(|part| last_line.contains(part)), "{text}");
+    let settlement = operator.run_text("settle Camp.json --output settlement").await;
+    assert!(settlement.contains("has expenses, which settlement omits"), "{settlement}");
+    for (text, title) in [(statement, "Shares of expenses"), (settlement, "Unpaid requests")] {
+        let line = text.split_once(title).unwrap().1.lines().find(|each| each.contains("Cy")).unwrap();
+        assert!(["Cy", "Ann", "30.00 EUR", "=Groceries"].iter().all(|part| line.contains(part)), "{text}");
     }
     let [row] = &operator.read_csv("settlement/unpaid.csv")[..] else { panic!("expected one row") };
     assert_eq!([&row["debtor"], &row["payee"], &row["amount"], &row["memo"]], ["Cy", "Ann", "30.00", "'=Groceries"]);

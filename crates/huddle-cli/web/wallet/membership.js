@@ -129,7 +129,7 @@ export function openLeaveForm(group) {
   const hint = "You are the last host. Choose who invites members from now on.";
   const warning =
     group.requests.length > 0 &&
-    createElement("p", {}, "You can no longer pay or decline requests. Open shares of expenses keep counting.");
+    createElement("p", {}, "Unpaid requests can no longer be paid here. Shares of expenses keep counting.");
   const id = crypto.randomUUID();
   openForm({
     title: "Leave the group",

@@ -258,6 +258,12 @@ impl Report {
             sections.push(format!("Groups with no payouts, because --issuer does not name their issuer: {count}."));
         }
         sections.extend(describe_payments(groups));
+        sections.extend(groups.iter().filter(|group| group.expense_entry_count > 0).map(|group| {
+            format!(
+                "\"{}\" has expenses, which settlement omits. `huddle debts FILE...` shows who owes whom.",
+                group.name
+            )
+        }));
         sections.extend(describe_unpaid_shares(groups));
         sections.extend(groups.iter().filter(|group| group.charged_back > 0).map(|group| {
             let (name, amount) = (&group.name, group.currency.format_money(group.charged_back));
