@@ -7,7 +7,7 @@
 use std::f64::consts::TAU;
 use std::time::Duration;
 
-use huddle_types::{Instant, VoterId};
+use huddle_types::{BeaconSchedule, Instant, VoterId};
 
 use crate::pool::Table;
 
@@ -43,11 +43,12 @@ pub(crate) struct Pacer {
     mean_demand_s: Option<f64>,
     updated_at: Instant,
     next_turn: Instant,
+    pub beacon: Option<BeaconSchedule>,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { voter_count: 1, period: MIN_PERIOD, mean_demand_s: None, updated_at: now, next_turn: now }
+        Self { voter_count: 1, period: MIN_PERIOD, mean_demand_s: None, updated_at: now, next_turn: now, beacon: None }
     }
 
     pub fn get_period(&self) -> Duration {
@@ -105,8 +106,12 @@ impl Pacer {
             false => limit_interval(mix_intervals(OWN_WEIGHT)),
         };
         let period = (Duration::from_secs_f64(interval_s).max(min_interval) * self.voter_count).min(MAX_PERIOD);
+        let beacon = self.beacon.filter(|beacon| period > beacon.interval / 2);
+        let period = beacon.map_or(period, |beacon| {
+            beacon.interval.mul_f64((PERIOD_TOLERANCE.0 * period.div_duration_f64(beacon.interval)).ceil())
+        });
         // All voters rescale their wait at about the same time, which keeps their order.
-        if self.next_turn > now {
+        if self.next_turn > now && beacon.is_none() {
             self.next_turn = now + (self.next_turn - now).mul_f64(period.div_duration_f64(self.period));
         }
         self.period = period;
@@ -137,6 +142,15 @@ impl Pacer {
         round_trip: Duration,
         is_interleaved: bool,
     ) {
+        // Each event then cites the whole of the previous burst, and reaches the access point before the next.
+        if let Some(beacon) = self.beacon.filter(|beacon| self.period > beacon.interval / 2) {
+            let voters = table.get_voters();
+            let interval_count = self.period.div_duration_f64(beacon.interval).round();
+            let rank = voters.partition_point(|&voter| voter < own_voter) as f64 / voters.len() as f64;
+            let earliest = now + beacon.interval.mul_f64(interval_count - 1.0);
+            self.next_turn = beacon.get_next_window_time(earliest, rank);
+            return;
+        }
         // With a shorter period the link delay is not known well enough.
         if self.period <= round_trip / 2 {
             return;

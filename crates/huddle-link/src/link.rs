@@ -64,6 +64,8 @@ pub struct Link {
     blob_sender: BlobSender,
     reassemblers: PeerTable<Reassembler>,
     next_packet_id: u8,
+    /// Where in the window between an access point's bursts this node sends what has waited for it.
+    window_phase: f64,
     own_messages: FairQueue<Recipient, QueuedMessage>,
     /// By previous hop. Together they get every second grant, so that a flood of them cannot starve the own ones.
     relayed_messages: FairQueue<PeerId, QueuedMessage>,
@@ -98,7 +100,7 @@ impl Link {
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
             blob_sender: BlobSender::new(
                 (config.max_payload_bytes - SEAL_OVERHEAD_BYTES).min(if config.medium == Medium::Broadcast {
-                    MAX_BROADCAST_SYMBOL_BYTES
+                    std::env::var("X_SYM").map_or(MAX_BROADCAST_SYMBOL_BYTES, |v| v.parse().unwrap())
                 } else {
                     usize::MAX
                 }),
@@ -106,6 +108,7 @@ impl Link {
             ),
             reassemblers: PeerTable::default(),
             next_packet_id: rng.random(),
+            window_phase: f64::from(config.member.0[0]) / 512.0,
             own_messages: FairQueue::new(MAX_QUEUED_MESSAGES),
             relayed_messages: FairQueue::new(MAX_QUEUED_MESSAGES),
             is_relayed_message_next: false,
@@ -192,7 +195,7 @@ impl Link {
     /// groups' traffic is rejected cheaply, and counts toward the channel's load. Returns whether it is this group's.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
         self.run_maintenance(now);
-        self.channel.monitor.iter_mut().for_each(|monitor| monitor.record_received(now, peer, datagram));
+        self.channel.record_arrival(now, peer, datagram);
         match self.cipher.open_datagram(datagram) {
             Ok((content, plaintext)) => {
                 self.statistics.received_count += 1;
@@ -250,7 +253,11 @@ impl Link {
 
     /// Returns when the scheduler lets this node send its next datagram of `class`. Later traffic can postpone that.
     pub fn get_grant_time(&self, class: TrafficClass) -> Instant {
-        self.channel.scheduler.get_grant_time(self.now, class)
+        let time = self.channel.scheduler.get_grant_time(self.now, class);
+        match self.channel.get_beacon_schedule(self.now) {
+            Some(schedule) => schedule.defer_to_window(time.max(self.now), self.window_phase),
+            None => time,
+        }
     }
 
     /// Sends a gossip frame at once and charges it to `class`, so build it only at [`Self::get_grant_time`]. A frame
@@ -433,7 +440,7 @@ impl Link {
 
     /// Returns the current estimate of the channel.
     pub fn get_channel_estimate(&self) -> ChannelEstimate {
-        self.channel.get_estimate()
+        self.channel.get_estimate(self.now)
     }
 
     /// Returns the factor, from 1 to 16, by which the offered load exceeds the channel's target. Lengthen the intervals of

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Instant;
+
 /// The link-layer source of a datagram, as numbered by the local transport. Limits per sender are keyed by it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u64);
@@ -51,6 +53,33 @@ pub struct ChannelEstimate {
     pub airtime_share: f64,
     /// Whether frames are probably waiting for the channel at this moment.
     pub is_busy: bool,
+    /// When to transmit, if an access point repeats the frames in bursts.
+    pub beacon: Option<BeaconSchedule>,
+}
+
+/// The periodic windows between the bursts of an access point.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct BeaconSchedule {
+    /// The interval between two bursts.
+    pub interval: Duration,
+    /// The start of a past window.
+    pub window_start: Instant,
+    /// The length of each window.
+    pub window: Duration,
+}
+
+impl BeaconSchedule {
+    /// Returns the time at `phase`, from 0 to 1, of the first window that starts after `time`.
+    pub fn get_next_window_time(&self, time: Instant, phase: f64) -> Instant {
+        let interval_count = (time - self.window_start).div_duration_f64(self.interval) as u32 + 1;
+        self.window_start + self.interval * interval_count + self.window.mul_f64(phase)
+    }
+
+    /// Returns `time` if it is in a window, and otherwise the time at `phase` of the next one.
+    pub fn defer_to_window(&self, time: Instant, phase: f64) -> Instant {
+        let is_in_window = self.get_next_window_time(time, 1.0) - time > self.interval;
+        if is_in_window { time } else { self.get_next_window_time(time, phase) }
+    }
 }
 
 impl ChannelEstimate {

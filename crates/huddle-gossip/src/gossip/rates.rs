@@ -130,6 +130,7 @@ impl Gossip {
         let mean_interval =
             self.spans_several_hops().then(|| self.neighborhood.compute_mean_interval(period)).flatten();
         let reported = mean_interval.unwrap_or(typical.get_event_interval());
+        self.pacer.beacon = channel.beacon;
         self.pacer.update_period(now, demand, reported, min_interval.max(cpu_interval), mean_interval.is_some());
         let period = self.pacer.get_period();
         typical.event_interval_us = self.pacer.get_event_interval().as_micros() as u32;

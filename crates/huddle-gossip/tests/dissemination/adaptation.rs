@@ -23,8 +23,13 @@ fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64
 #[test]
 fn turns_spread_over_a_period_that_has_grown() {
     let mut network = start_network(24, RadioConfig::default());
-    let channel =
-        ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.2, is_busy: false };
+    let channel = ChannelEstimate {
+        bytes_per_s: 125_000.0,
+        frame_overhead_bytes: 100.0,
+        airtime_share: 0.2,
+        is_busy: false,
+        beacon: None,
+    };
     network.members.iter_mut().for_each(|member| member.channel = Some(channel));
     network.run_for(20 * SECOND);
     let period = network.members[0].gossip.get_period();

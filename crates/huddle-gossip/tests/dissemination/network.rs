@@ -63,6 +63,7 @@ fn get_channel(config: &RadioConfig) -> ChannelEstimate {
         frame_overhead_bytes: config.frame_overhead_bytes as f64,
         airtime_share: 0.67,
         is_busy: false,
+        beacon: None,
     }
 }
 

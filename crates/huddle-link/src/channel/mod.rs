@@ -3,6 +3,7 @@
 //! Each node fits an airtime model to the probe trains that it hears, and reports it. The estimate is the median of the
 //! reported models, which averages out each receiver's jitter and ignores a minority of false reports.
 
+mod beacon;
 mod congestion;
 mod fit;
 mod flood;
@@ -18,10 +19,11 @@ mod train;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId};
+use huddle_types::{BeaconSchedule, ChannelEstimate, Destination, Instant, Medium, PeerId};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
+use beacon::BeaconDetector;
 use fit::SampleWindow;
 use flood::FloodDetector;
 pub use load::GUARANTEED_FRACTION;
@@ -140,6 +142,7 @@ pub(crate) struct ChannelEstimator {
     unheard_contender_count: f64,
     /// `None` on unicast media, where every datagram to another device would count as lost.
     pub monitor: Option<ChannelMonitor>,
+    beacon: BeaconDetector,
     pub flood: FloodDetector,
     pub scheduler: Scheduler,
     /// Every datagram heard so far.
@@ -202,6 +205,7 @@ impl ChannelEstimator {
             load,
             unheard_contender_count: 0.0,
             monitor: (medium == Medium::Broadcast).then(ChannelMonitor::default),
+            beacon: BeaconDetector::default(),
             flood: FloodDetector::default(),
             scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
@@ -259,6 +263,14 @@ impl ChannelEstimator {
             if self.is_multi_hop() {
                 self.samples.retain_latest(RETAINED_SAMPLE_COUNT);
             }
+        }
+    }
+
+    /// Accounts for any datagram that the device hears, before it is opened.
+    pub fn record_arrival(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
+        if let Some(monitor) = &mut self.monitor {
+            monitor.record_received(now, peer, datagram);
+            self.beacon.record_arrival(now);
         }
     }
 
@@ -624,13 +636,18 @@ impl ChannelEstimator {
         self.shares.service.max_own.is_some_and(|max_own| max_own * (self.voter_count as f64) < 1.0)
     }
 
-    pub fn get_estimate(&self) -> ChannelEstimate {
+    pub fn get_estimate(&self, now: Instant) -> ChannelEstimate {
         ChannelEstimate {
             bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
             airtime_share: self.shares.turns,
             is_busy: self.scheduler.is_busy() || self.compute_offered_load() > BURST_TARGET,
+            beacon: self.get_beacon_schedule(now),
         }
+    }
+
+    pub fn get_beacon_schedule(&self, now: Instant) -> Option<BeaconSchedule> {
+        self.beacon.get_schedule(now)
     }
 
     /// Returns the factor by which a sender without a scheduler lengthens its retry intervals.
