@@ -100,7 +100,7 @@ impl Link {
             directory: (config.medium != Medium::Broadcast).then(|| Directory::new(config.medium)),
             blob_sender: BlobSender::new(
                 (config.max_payload_bytes - SEAL_OVERHEAD_BYTES).min(if config.medium == Medium::Broadcast {
-                    std::env::var("X_SYM").map_or(MAX_BROADCAST_SYMBOL_BYTES, |v| v.parse().unwrap())
+                    MAX_BROADCAST_SYMBOL_BYTES
                 } else {
                     usize::MAX
                 }),

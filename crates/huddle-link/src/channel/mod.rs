@@ -269,7 +269,11 @@ impl ChannelEstimator {
     /// Accounts for any datagram that the device hears, before it is opened.
     pub fn record_arrival(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
         if let Some(monitor) = &mut self.monitor {
-            monitor.record_received(now, peer, datagram);
+            // The gaps in a flooder's counts are mostly datagrams that its own queue has dropped.
+            match self.flood.flooders().contains(&peer) {
+                true => monitor.record_airtime(now, datagram.len()),
+                false => monitor.record_received(now, peer, datagram),
+            }
             self.beacon.record_arrival(now);
         }
     }
@@ -707,8 +711,7 @@ impl ChannelEstimator {
         let rate_in_range = (self.load.get_rate(TrafficClass::Turn) + self.load.get_rate(TrafficClass::Message))
             * hidden_factor.recip();
         let shared_rate = self.estimate_shared_unicast_rate();
-        // Datagrams that collide share their airtime, so counting all of them as cross traffic makes the channel look faster.
-        let expected_ratio = self.delivery_ratio.max(if self.is_overloaded() { 1.0 } else { 0.0 });
+        let is_overloaded = self.is_overloaded();
         let mut has_new_sample = false;
         for (peer, train) in self.trains.iter_mut() {
             let train = train.take_if(|train| train.is_finished(now));
@@ -725,11 +728,13 @@ impl ChannelEstimator {
             }
             // Probes that all arrive at one instant have waited for a paused process.
             let has_duration = sample.interval_s != 0.0 || sample.interval_error_s != 0.0;
-            let is_lossy = sample.delivery_ratio < MIN_RELATIVE_TRAIN_DELIVERY * expected_ratio;
+            let is_lossy = sample.delivery_ratio < MIN_RELATIVE_TRAIN_DELIVERY * self.delivery_ratio;
             // A model that is far too fast overloads the channel, and then every train is lossy.
             let expected_s = self.pooled_model.compute_airtime_s(sample.probe + sample.cross_traffic);
             let refutes_model = self.monitor.is_some() && sample.interval_s > MIN_REFUTING_FACTOR * expected_s;
-            if is_lossy {
+            if is_lossy || is_overloaded {
+                // Datagrams that collide share their airtime with at least one other.
+                sample.cross_traffic = sample.cross_traffic * sample.delivery_ratio.midpoint(1.0);
                 sample.interval_error_s = sample.interval_error_s.hypot(LOSSY_TRAIN_ERROR * sample.interval_s);
             }
             if has_duration && (!is_lossy || refutes_model) {

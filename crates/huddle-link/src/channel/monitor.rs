@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use huddle_types::{Instant, PeerId};
 
-use super::INITIAL_DELIVERY_RATIO;
 use super::load::SHARED_TARGET;
 use super::traffic::{AirtimeModel, RateMeter, Traffic};
+use super::{INITIAL_DELIVERY_RATIO, compute_median};
 use crate::seal::{get_datagram_count, get_group_hint};
 
 /// The interval between updates of the estimates. Traffic drives them, not a timer.
@@ -22,6 +22,11 @@ const MIN_SAMPLE_COUNT: f64 = 48.0;
 const MAX_SAMPLES_PER_SENDER: f64 = 4.0;
 /// How long a sender's last count is kept. An older gap says little about the present load.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Collisions hit all senders alike. One whose last [`SENDER_SAMPLE_COUNT`] gaps exceed the median sender's by this factor is
+/// at the edge of range, lies, or overflows its own queue, which takes no airtime.
+const MAX_RELATIVE_GAP: f64 = 1.6;
+const SENDER_SAMPLE_COUNT: f64 = 8.0;
 const MAX_SENDER_COUNT: usize = 2048;
 /// A longer gap, as after a restart or an absence, counts as this long. No count therefore scales the load by more.
 const MAX_GAP: u8 = 16;
@@ -41,6 +46,8 @@ struct Sender {
     /// The datagrams that it has sent and that have arrived since the last update.
     sent_count: u32,
     heard_count: u32,
+    /// The recent mean of the datagrams that are lost before each arrival.
+    mean_lost_count: f64,
 }
 
 pub(crate) struct ChannelMonitor {
@@ -51,6 +58,8 @@ pub(crate) struct ChannelMonitor {
     /// Decaying sums of the senders' counts.
     sent_sum: f64,
     heard_sum: f64,
+    /// The mean gap of the median sender.
+    median_gap: f64,
     heard: RateMeter,
     own: RateMeter,
     updated_at: Instant,
@@ -67,6 +76,7 @@ impl Default for ChannelMonitor {
             active_senders: Vec::new(),
             sent_sum: heard_sum / INITIAL_DELIVERY_RATIO,
             heard_sum,
+            median_gap: INITIAL_DELIVERY_RATIO.recip(),
             heard: RateMeter::default(),
             own: RateMeter::default(),
             updated_at: Instant::default(),
@@ -79,8 +89,7 @@ impl Default for ChannelMonitor {
 impl ChannelMonitor {
     /// Accounts for any datagram that the device hears.
     pub fn record_received(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
-        self.update_rates(now);
-        self.heard.record_traffic(Traffic::from_datagram(datagram.len()));
+        self.record_airtime(now, datagram.len());
         let (key, Some(count)) = ((peer, get_group_hint(datagram)), get_datagram_count(datagram)) else { return };
         let Some(sender) = self.senders.get_mut(&key) else {
             if self.senders.len() < MAX_SENDER_COUNT {
@@ -106,6 +115,12 @@ impl ChannelMonitor {
         }
     }
 
+    /// Like [`Self::record_received`], for a datagram whose count is to be ignored.
+    pub fn record_airtime(&mut self, now: Instant, datagram_bytes: usize) {
+        self.update_rates(now);
+        self.heard.record_traffic(Traffic::from_datagram(datagram_bytes));
+    }
+
     pub fn record_sent(&mut self, datagram_bytes: usize) {
         self.own.record_traffic(Traffic::from_datagram(datagram_bytes));
     }
@@ -124,13 +139,19 @@ impl ChannelMonitor {
         for key in self.active_senders.drain(..) {
             let Some(sender) = self.senders.get_mut(&key) else { continue };
             let heard_count = f64::from(std::mem::take(&mut sender.heard_count));
-            let weight = (MAX_SAMPLES_PER_SENDER / heard_count).min(1.0);
-            self.sent_sum += weight * f64::from(std::mem::take(&mut sender.sent_count));
-            self.heard_sum += weight * heard_count;
+            let gap = f64::from(std::mem::take(&mut sender.sent_count)) / heard_count;
+            let sample_count = heard_count.min(MAX_SAMPLES_PER_SENDER);
+            if 1.0 + sender.mean_lost_count < MAX_RELATIVE_GAP * self.median_gap {
+                self.sent_sum += sample_count * gap;
+                self.heard_sum += sample_count;
+            }
+            sender.mean_lost_count += (gap - 1.0 - sender.mean_lost_count) * sample_count / SENDER_SAMPLE_COUNT;
         }
-        if now - self.expired_at > SENDER_TIMEOUT {
+        if now - self.expired_at > EXPIRY_INTERVAL {
             self.expired_at = now;
             self.senders.retain(|_, sender| now - sender.heard_at <= SENDER_TIMEOUT);
+            let median = compute_median(self.senders.values().map(|sender| sender.mean_lost_count));
+            self.median_gap = (1.0 + median.unwrap_or(0.0)).max(INITIAL_DELIVERY_RATIO.recip());
         }
     }
 
@@ -213,8 +234,8 @@ mod tests {
 
     #[test]
     fn false_counts_have_a_bounded_effect() {
-        let monitor = run_monitor(0.6, 0.8, |peer, count| if peer == 0 { count.wrapping_mul(101) } else { count });
-        assert!(monitor.get_delivery_ratio() > 0.6, "delivery ratio is {}", monitor.get_delivery_ratio());
+        let monitor = run_monitor(0.6, 0.8, |peer, count| if peer < 33 { count.wrapping_mul(5) } else { count });
+        assert!(monitor.get_delivery_ratio() > 0.7, "delivery ratio is {}", monitor.get_delivery_ratio());
         let monitor = run_monitor(0.6, 0.8, |_, count| count.wrapping_mul(101));
         assert!(monitor.get_delivery_ratio() >= 1.0 / 16.0);
     }
