@@ -37,7 +37,7 @@ class StallCluster(Cluster):
             self.join_group(node := self.start_node())
             self._register_member(node, till.group_id)
         self._voters = {node.key for node in self.members[: staff_count if staff_count >= 4 else 1]}
-        self._code = till.run_command("invite", ["invite", "--stall"])["invite"]
+        self._code = till.run_command("invite", ["invite", "--stall", "--with-ledger"])["invite"]
         for ticket in issued["ticket"]:
             (node := self.start_node()).run_command("add_ticket", ["ticket", "add", ticket])
             self.join_group(node)

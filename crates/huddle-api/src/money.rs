@@ -77,6 +77,8 @@ pub struct TicketEvidence {
 pub struct EvidenceQuery {
     /// List only the closing statements that have every account. The others may lack sales.
     pub closing_only: bool,
+    /// Also list the receipts of the purchases that are paid in full, for a stall that has lost its till.
+    pub all_receipts: bool,
 }
 
 /// A top-up to submit to the group that it names.
@@ -142,8 +144,8 @@ impl Client {
     }
 
     /// Returns the evidence for the value that came back to the device's tickets.
-    pub async fn list_ticket_evidence(&self) -> Result<Vec<TicketEvidence>> {
-        fetch_json(self.build_request(Method::GET, "/v1/ticket-evidence")).await
+    pub async fn list_ticket_evidence(&self, query: EvidenceQuery) -> Result<Vec<TicketEvidence>> {
+        fetch_json(self.build_request(Method::GET, "/v1/ticket-evidence").query(&query)).await
     }
 
     /// Joins a stall if necessary, and submits a payment to its founder.

@@ -24,7 +24,7 @@ pub struct NewPrice {
     pub amount: u64,
     /// As in [`StallCodeQuery`].
     #[serde(default)]
-    pub with_ledger: Option<bool>,
+    pub with_ledger: bool,
 }
 
 /// Selects the kind of a stall's code.
@@ -34,7 +34,7 @@ pub struct NewPrice {
 pub struct StallCodeQuery {
     /// Whether the payers join the group and hold its ledger. That costs about ten times the airtime, and lets them read
     /// every sale. They always do in a group that is no stall, or whose ticket holders vote.
-    pub with_ledger: Option<bool>,
+    pub with_ledger: bool,
 }
 
 /// Selects a page of this device's purchases.

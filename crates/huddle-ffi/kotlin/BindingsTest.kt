@@ -7,8 +7,10 @@ import huddle.engine.EntryKind
 import huddle.engine.ErrorClass
 import huddle.engine.Guest
 import huddle.engine.HuddleException
+import huddle.engine.NextAction
 import huddle.engine.Participant
 import huddle.engine.Phase
+import huddle.engine.PurchaseState
 import huddle.engine.Request
 import huddle.engine.ShareState
 import huddle.engine.SubmissionState
@@ -174,7 +176,12 @@ private suspend fun testVendor(network: Network, program: String) {
     assertEquals(position to price.reference, sale.position to sale.reference)
     assertEquals("042", formatOrderNumber(1042u))
     staff.applyRequest(Request.Refund(position, 50u, ""))
+    customer.getGroup(stall.getId()).endSleep()
     pollValue { customer.listTickets().singleOrNull { it.remaining == 4600uL } }
+    val purchase = customer.listPurchases().purchases.single()
+    assertEquals(PurchaseState.PAID to 50uL, purchase.state to purchase.refundedAmount)
+    assertEquals(NextAction.SCAN_STALL, customer.getCustomerSummary().nextAction)
+    verifyProof(customer.exportSaleReceipts(isReturnedOnly = true).single(), stall.getId())
 
     tillNode.stopNode()
     assertEquals(stall.getId(), staffNode.reopenStall(staff).getStatus().stall?.previousGroup)

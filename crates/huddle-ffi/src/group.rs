@@ -58,13 +58,13 @@ impl HuddleGroup {
 
     /// Returns a reusable code with which ticket holders pay, as a host. With `is_with_ledger` they join the stall and hold
     /// its ledger, which costs about ten times the airtime.
-    #[uniffi::method(default(is_with_ledger = true))]
+    #[uniffi::method(default(is_with_ledger = false))]
     pub fn create_stall_code(&self, is_with_ledger: bool) -> Result<String> {
         Ok(self.0.create_payment_code(is_with_ledger).map_err(convert_error)?.to_string())
     }
 
     /// Returns the stall's code with the price of one order, and the reference of its sale, as a host.
-    #[uniffi::method(default(is_with_ledger = true))]
+    #[uniffi::method(default(is_with_ledger = false))]
     pub fn create_price_code(&self, amount: u64, is_with_ledger: bool) -> Result<PriceCodeView> {
         self.0.create_order_code(amount, is_with_ledger).map_err(convert_error)
     }

@@ -168,6 +168,19 @@ impl HuddleNode {
         self.0.list_ticket_evidence().map(HashMap::from_iter).map_err(convert_error)
     }
 
+    /// Returns the receipt files of the purchases at visited stalls, for `huddle settle`. With `is_returned_only`, those are
+    /// the ones which prove that a stall refused or refunded value.
+    #[uniffi::method(default(is_returned_only = false))]
+    pub fn export_sale_receipts(&self, is_returned_only: bool) -> Result<Vec<String>> {
+        Ok(self
+            .0
+            .export_sale_receipts(is_returned_only)
+            .map_err(convert_error)?
+            .into_iter()
+            .map(|(_, file)| file)
+            .collect())
+    }
+
     /// Pays the stall of `code` from a ticket. Returns the group in which to
     /// wait for the submission `id`. Repeating a call with the same `id` never pays twice. With a price code,
     /// `amount` must be its price and `reference` must be empty.

@@ -13,6 +13,7 @@ mod steps;
 mod tables;
 mod views;
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use huddle_types::{GroupId, Instant, MAX_AMOUNT, Name, PublicKey, PurchaseTerms,
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::exchange::Exchange;
+use self::exchange::{Exchange, REFRESH_TIMEOUT};
 use self::funds::Funds;
 pub(crate) use self::records::{Order, Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
 pub(crate) use self::tables::CustomerTables;
@@ -48,6 +49,8 @@ pub(crate) struct Customer {
 #[derive(Default)]
 struct State {
     exchanges: BTreeMap<GroupId, Exchange>,
+    /// When a client stops waiting for a refresh.
+    refresh_deadlines: BTreeSet<Instant>,
     is_in_background: bool,
     is_closed: bool,
 }
@@ -125,11 +128,22 @@ impl Customer {
         }
     }
 
-    pub fn handle_frames(&self, context: &Context, frames: &[Frame]) {
-        self.advance_exchanges(context, |exchange, _| exchange.handle_frames(frames));
+    /// Returns the stalls whose purchases have changed.
+    pub fn handle_frames(&self, context: &Context, frames: &[Frame]) -> Vec<GroupId> {
+        self.advance_exchanges(context, |exchange, _| exchange.handle_frames(frames))
     }
 
     pub fn handle_timeout(&self, context: &Context) {
+        let (mut state, now) = (self.state.lock(), context.environment.read_monotonic());
+        if state.refresh_deadlines.extract_if(..=now, |_| true).count() > 0 {
+            self.changes.send_replace(());
+        }
+        state
+            .refresh_deadlines
+            .first()
+            .into_iter()
+            .for_each(|&deadline| context.environment.schedule_deadline(deadline));
+        drop(state);
         self.advance_exchanges(context, |exchange, now| exchange.get_deadline().is_some_and(|time| time <= now));
     }
 
@@ -151,20 +165,26 @@ impl Customer {
         self.changes.send_replace(());
     }
 
-    /// Passes each exchange to `handle_input`, and advances those for which it returns true.
-    fn advance_exchanges(&self, context: &Context, handle_input: impl Fn(&mut Exchange, Instant) -> bool) {
-        let state = &mut *self.state.lock();
+    /// Passes each exchange to `handle_input`, and advances those for which it returns true. Returns the changed stalls.
+    fn advance_exchanges(
+        &self,
+        context: &Context,
+        handle_input: impl Fn(&mut Exchange, Instant) -> bool,
+    ) -> Vec<GroupId> {
+        let (state, mut changed_ids) = (&mut *self.state.lock(), Vec::new());
         if state.is_in_background || state.exchanges.is_empty() {
-            return;
+            return changed_ids;
         }
         let now = context.environment.read_monotonic();
-        for exchange in state.exchanges.values_mut() {
+        for (&group_id, exchange) in &mut state.exchanges {
             if handle_input(exchange, now) && exchange.advance(context, now) {
+                changed_ids.push(group_id);
                 self.changes.send_replace(());
             }
             exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
         }
         state.drop_quiet_exchanges(context, now, MAX_LISTENING_COUNT);
+        changed_ids
     }
 
     /// Runs a client's `command` for the stall `group_id`, which ends a sleep, and then advances that stall's exchange.
@@ -201,6 +221,30 @@ impl Customer {
         })
     }
 
+    /// If the funds do not cover the new purchase `id` but a refund may, asks the stall for its refunds and returns true.
+    /// [`VisitReader::get_balance`] shows when that has ended or timed out.
+    pub fn refresh_for_shortfall(
+        &self,
+        context: &Context,
+        code: &StallCode,
+        id: &SubmissionId,
+        order: &Order,
+    ) -> Result<bool> {
+        let group_id = code.genesis.compute_group_id();
+        if VisitReader::check_repetition(context, group_id, id, &order.request)?
+            || !matches!(check_funds(context, code, group_id, order, false), Ok(false))
+        {
+            return Ok(false);
+        }
+        self.update_stall(context, group_id, |state, now| {
+            record_code(state, context, group_id, code);
+            state.refresh_deadlines.insert(now + REFRESH_TIMEOUT);
+            context.environment.schedule_deadline(now + REFRESH_TIMEOUT);
+            refresh_stall(state, context, group_id, now)
+        })?;
+        Ok(true)
+    }
+
     /// Stores the purchase `id`, unless it is stored, and pays once the stall answers. `code` must be verified.
     /// `is_new_id` says that no other device can have used `id`.
     pub fn submit_purchase(
@@ -228,7 +272,8 @@ impl Customer {
             if let Some(vendor) = &code.genesis.extension.vendor {
                 check_other_visits(context, vendor.key, group_id, id, is_new_id)?;
             }
-            let is_covered = check_funds(context, code, group_id, &order)?;
+            let is_refreshed = state.exchanges.get(&group_id).is_some_and(|exchange| exchange.get_refresh_state(now).1);
+            let is_covered = check_funds(context, code, group_id, &order, is_refreshed)?;
             record_code(state, context, group_id, code);
             let exchange = state.get_exchange(context, group_id, now)?;
             let tables = context.store.lock_tables();
@@ -279,7 +324,7 @@ impl Customer {
         self.update_stall(context, group_id, |_, _| {
             let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
             let withdraw =
-                |each: &PurchaseRecord| Row::Purchase(group_id, Box::new(each.withdraw(Rejection::NotMember, now_ms)));
+                |each: &PurchaseRecord| Row::Purchase(group_id, Box::new(each.withdraw(Rejection::Lapsed, now_ms)));
             let mut rows = Vec::from_iter(tables.customer.get_purchases(group_id).iter_unsigned().map(withdraw));
             rows.extend(tables.build_visit_row(group_id, |visit| visit.state = visit_state));
             drop(tables);
@@ -360,7 +405,14 @@ fn commit_submission(context: &Context, rows: impl IntoIterator<Item = Row>) -> 
 }
 
 /// Returns whether the device's funds cover `order`, and fails if no answer of the stall can change that they do not.
-fn check_funds(context: &Context, code: &StallCode, group_id: GroupId, order: &Order) -> Result<bool> {
+/// `is_refreshed` says that the stall has just told its refunds.
+fn check_funds(
+    context: &Context,
+    code: &StallCode,
+    group_id: GroupId,
+    order: &Order,
+    is_refreshed: bool,
+) -> Result<bool> {
     let (genesis, mut tickets) = (&code.genesis, context.tickets.list_tickets());
     tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
     let tables = context.store.lock_tables();
@@ -373,7 +425,7 @@ fn check_funds(context: &Context, code: &StallCode, group_id: GroupId, order: &O
     } else if tickets.is_empty() && purchases.top_ups.is_empty() {
         return Err(crate::node::build_no_ticket_error(genesis).into());
     }
-    let may_gain_funds = purchases.has_refundable_value()
+    let may_gain_funds = purchases.has_refundable_value() && !is_refreshed
         || purchases.iter_open().any(|record| record.get_request().is_some())
         || purchases.top_ups.values().any(|record| record.foreign_use.is_none());
     match Funds::new(genesis, purchases, &tickets).take_draws(order) {

@@ -132,7 +132,10 @@ impl Device {
         frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
         // An engine measures the airtime that other groups use from their frames.
         self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
-        self.context.customer.handle_frames(&self.context, frames);
+        for group_id in self.context.customer.handle_frames(&self.context, frames) {
+            // Former staff have a store of a stall that they pay as customers.
+            self.groups.read().get(&group_id).into_iter().for_each(Group::notify_watchers);
+        }
     }
 
     /// Runs the timers that are due, and schedules the next deadline of each.

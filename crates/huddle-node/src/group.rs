@@ -222,7 +222,7 @@ impl Group {
         names: &[String],
     ) -> Result<SubmissionView> {
         if self.is_visit() || self.find_visit_submission(&id)?.is_some() {
-            return self.submit_to_visit(&id, request);
+            return self.submit_to_visit(&id, request).await;
         }
         match self.update_with_barrier_async(|engine, _| engine.check_references(&id, &request)).await {
             // The engine judges the request once the group answers.
@@ -260,12 +260,12 @@ impl Group {
 
     /// Returns a receiver that is marked as changed by each new final entry and each change of status.
     pub fn watch_changes(&self) -> watch::Receiver<()> {
-        if self.uses_visit() { &self.0.context.customer.changes } else { &self.0.changes }.subscribe()
+        if self.is_visit() { &self.0.context.customer.changes } else { &self.0.changes }.subscribe()
     }
 
     /// Like [`Self::watch_changes`], but ignores entries that do not involve this node's account.
     pub fn watch_own_changes(&self) -> watch::Receiver<()> {
-        if self.uses_visit() { &self.0.context.customer.changes } else { &self.0.own_changes }.subscribe()
+        if self.is_visit() { &self.0.context.customer.changes } else { &self.0.own_changes }.subscribe()
     }
 
     /// Subscribes to the final entries of `feed` whose position is `cursor` or higher.

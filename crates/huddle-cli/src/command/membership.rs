@@ -92,8 +92,8 @@ pub struct InviteCommand {
 #[derive(Clone, Copy, clap::Args)]
 pub struct CodeKindOption {
     /// Make the code's payers join the stall and hold its ledger; that takes ten times the airtime, and shows them every sale
-    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOLEAN")]
-    pub with_ledger: Option<bool>,
+    #[arg(long)]
+    pub with_ledger: bool,
 }
 
 impl InviteCommand {

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use huddle_api::{Client, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption};
+use huddle_api::{
+    Client, EvidenceQuery, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption,
+};
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PublicKey};
@@ -40,6 +42,9 @@ pub enum TicketCommand {
         /// The directory for the files, which are named returned-GROUP_ID-HASH.json
         #[arg(long = "output", value_name = "DIRECTORY")]
         output_directory: PathBuf,
+        /// Also save the receipts of the purchases that are paid in full, for a stall that has lost its till
+        #[arg(long)]
+        all_receipts: bool,
     },
     /// Make the group refuse a ticket, by its issuer's order or for a double-draw proof
     #[command(after_help = "Examples:\n  huddle ticket block huddle-block:...\n  \
@@ -66,7 +71,9 @@ impl TicketCommand {
                 context.output.print_value(&views, format_tickets(&views)?)
             }
             Self::Proofs { output_directory } => list_proofs(context, output_directory.as_deref()).await,
-            Self::Evidence { output_directory } => save_evidence(context, &output_directory).await,
+            Self::Evidence { output_directory, all_receipts } => {
+                save_evidence(context, &output_directory, all_receipts).await
+            }
             Self::Block { file, timeout } => {
                 match file.to_str().filter(|text| text.to_ascii_lowercase().contains("huddle-block:")) {
                     Some(text) => revoke_ticket(context, text, timeout).await,
@@ -114,8 +121,9 @@ async fn list_proofs(context: &Context, output_directory: Option<&Path>) -> Resu
     context.output.print_value(&proofs, format_table(&["TICKET", "GROUPS"], rows))
 }
 
-async fn save_evidence(context: &Context, output_directory: &Path) -> Result<()> {
-    let statements = context.connect_node()?.list_ticket_evidence().await?;
+async fn save_evidence(context: &Context, output_directory: &Path, all_receipts: bool) -> Result<()> {
+    let statements =
+        context.connect_node()?.list_ticket_evidence(EvidenceQuery { closing_only: false, all_receipts }).await?;
     create_directory(output_directory)?;
     for evidence in &statements {
         let file_name = build_hashed_file_name(&format!("returned-{}", evidence.group_id), &evidence.file);
@@ -124,7 +132,7 @@ async fn save_evidence(context: &Context, output_directory: &Path) -> Result<()>
     let group_ids: Vec<_> = statements.iter().map(|evidence| evidence.group_id).collect();
     context
         .output
-        .print_value(&group_ids, format!("Statements saved in {}: {}.", output_directory.display(), group_ids.len()))
+        .print_value(&group_ids, format!("Files saved in {}: {}.", output_directory.display(), group_ids.len()))
 }
 
 async fn revoke_ticket(context: &Context, text: &str, timeout: TimeoutOption) -> Result<()> {

@@ -86,7 +86,7 @@ async fn create_price_code(
     Json(price): Json<NewPrice>,
 ) -> ApiResult<Json<PriceCodeView>> {
     super::groups::check_host_role(&group).await?;
-    Ok(Json(group.create_order_code(price.amount, price.with_ledger.unwrap_or(true))?))
+    Ok(Json(group.create_order_code(price.amount, price.with_ledger)?))
 }
 
 /// Read a page of the stall's sales and their refunds

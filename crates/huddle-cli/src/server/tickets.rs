@@ -49,7 +49,7 @@ async fn create_stall_code(
     Query(query): Query<StallCodeQuery>,
 ) -> ApiResult<Json<InviteView>> {
     super::groups::check_host_role(&group).await?;
-    Ok(Json(InviteView { invite: group.create_payment_code(query.with_ledger.unwrap_or(true))?.to_string() }))
+    Ok(Json(InviteView { invite: group.create_payment_code(query.with_ledger)?.to_string() }))
 }
 
 /// Submit a top-up to the group that it names
@@ -104,7 +104,7 @@ async fn revoke_ticket(
     Ok(Json(TicketBlock { is_blocked: group.update(|engine, now| engine.submit_revocation(now, &revocation))? }))
 }
 
-/// List the statements which prove that groups gave value back to the device's tickets
+/// List the statements and receipts which prove that groups gave value back to the device's tickets
 #[utoipa::path(get, path = "/v1/ticket-evidence", tag = "tickets", params(EvidenceQuery),
     responses((status = OK, body = Vec<TicketEvidence>)))]
 async fn list_ticket_evidence(
@@ -112,5 +112,6 @@ async fn list_ticket_evidence(
     Query(query): Query<EvidenceQuery>,
 ) -> ApiResult<Json<Vec<TicketEvidence>>> {
     let files = if query.closing_only { node.list_closing_evidence() } else { node.list_ticket_evidence() }?;
-    Ok(Json(files.into_iter().map(|(group_id, file)| TicketEvidence { group_id, file }).collect()))
+    let receipts = if query.closing_only { Vec::new() } else { node.export_sale_receipts(!query.all_receipts)? };
+    Ok(Json(files.into_iter().chain(receipts).map(|(group_id, file)| TicketEvidence { group_id, file }).collect()))
 }

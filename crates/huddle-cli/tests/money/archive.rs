@@ -9,7 +9,7 @@ const CUSTOMER_NAMES: [&str; 12] = ["Ben", "Cy", "Di", "Eve", "Fay", "Gus", "Hal
 #[tokio::test]
 async fn name_of_an_archived_member_is_ambiguous_with_its_namesake() {
     let (operator, network) = (Operator::create().await, Network::start().await);
-    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let stall = operator.open_stall_with_ledger(&network, "Tacos", "Tia").await;
     let issue_ticket = async || operator.run_text("issuer ticket 30 --key issuer.key").await;
     for name in CUSTOMER_NAMES {
         stall.serve_customer(&start_customer(&network, name, &issue_ticket().await).await, "10").await;

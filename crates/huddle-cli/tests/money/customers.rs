@@ -23,9 +23,13 @@ struct Market {
 impl Market {
     async fn start(network: Network) -> Self {
         let (operator, till) = (Operator::create().await, network.start_phone("Till").await);
-        till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
-        let code = till.run_text(&["invite", "--stall", "--with-ledger=false"]).await.trim().to_owned();
-        let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+        operator.write_file("applications.csv", "name\nTacos\n");
+        operator.write_file("orders.csv", "amount\n50\n50\n");
+        operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
+        operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
+        till.run_line(format!("stall open {}", operator.read_csv("vendors.csv")[0]["vendor"])).await;
+        let code = till.run_text(&["invite", "--stall"]).await.trim().to_owned();
+        let ada = start_customer(&network, "Ada", &operator.read_csv("tickets.csv")[0]["ticket"]).await;
         Self { operator, network, till, code, ada }
     }
 
@@ -33,6 +37,25 @@ impl Market {
         assert!(
             Command::new("sh").args(["-ec", script]).current_dir(&self.network.directory).status().unwrap().success()
         );
+    }
+
+    /// Runs the command `line` on `phone`, with the operator's file `name` as its output.
+    async fn save_output(&self, phone: &Phone, line: &str, name: &str) {
+        phone.run_line(format!("{line} --output {}", self.operator.get_path(name).display())).await;
+    }
+
+    /// Settles `files`, and returns the exit status, the vendor's payout and the first ticket's leftover.
+    async fn settle_files(&self, files: &str) -> (i32, String, String) {
+        let lists = "--tickets tickets.csv --vendors vendors.csv --ended-at 2020-01-01T00:00Z";
+        _ = std::fs::remove_dir_all(self.operator.get_path("out"));
+        let output = self
+            .operator
+            .run_command(format!("settle {files} --issuer {} {lists} --output out", self.operator.issuer))
+            .await;
+        let (payouts, tickets) = (self.operator.read_csv("out/payouts.csv"), self.operator.read_csv("out/tickets.csv"));
+        let key = &self.operator.read_csv("tickets.csv")[0]["ticket_key"];
+        let leftover = tickets.iter().find(|row| row["ticket_key"] == *key).unwrap()["leftover"].clone();
+        (output.exit_code, payouts[0]["owed"].clone(), leftover)
     }
 
     /// Returns the position of each applied sale by its memo, and fails if a memo has two.
@@ -53,7 +76,7 @@ async fn commands_of_a_member_keep_working_for_a_customer() {
     assert!(till.run_text(&["status"]).await.contains("Only this device holds the stall's sales"));
     let position = ada.run_line(format!("buy {code} 12,50 --id lunch --name Ada")).await["position"].take();
     assert_eq!(ada.run_line("wait lunch").await["position"], position);
-    let price_code = till.run_line("stall price 4.50 --with-ledger=false").await["code"].take();
+    let price_code = till.run_line("stall price 4.50").await["code"].take();
     let price_code = price_code.as_str().unwrap();
     ada.expect_error(&["buy", price_code, "4"], "invalid_argument").await;
     assert!(ada.run_text(&["buy", price_code, "4.50"]).await.contains("to the verified stall \"Tacos\""));
@@ -132,4 +155,68 @@ async fn kills_and_restores_during_purchases_pay_each_id_once_and_conserve_the_t
     for expected in [PurchaseState::Waiting, PurchaseState::Unanswered] {
         assert!(interrupted_states.contains(&expected), "{interrupted_states:?}");
     }
+}
+
+#[tokio::test]
+async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales() {
+    let market = Market::start(Network::start().await).await;
+    let mut staff = Vec::new();
+    for name in ["Sam", "Sue", "Sid"] {
+        staff.push(market.network.start_phone(name).await);
+        staff[staff.len() - 1].run_line(format!("join {}", market.till.run_text(&["invite"]).await)).await;
+    }
+    market.till.wait_for_status(|status| status.voter_count == 4).await;
+    let position = market.ada.run_line(format!("buy {} 12", market.code)).await["position"].take();
+    market.save_output(&market.ada, &format!("receipt {position}"), "receipt.json").await;
+    assert!(market.operator.run_text("verify receipt.json").await.contains("12.00 EUR"));
+    staff[0].process.kill().await.unwrap();
+    market.ada.run_line(format!("buy {} 5", market.code)).await;
+    staff[1].run_line(format!("refund {position} 2")).await;
+    market.ada.run_line("wake").await;
+    assert_eq!(get_remaining_value(&market.ada).await, 3500);
+
+    market.till.run_line("dissolve").await;
+    // The customer still signs if it has heard the stall within 2 s.
+    let reason = market.ada.expect_rejection(format!("buy {} 1", market.code)).await;
+    assert!(reason == "dissolved" || reason == "never_ordered", "{reason}");
+    assert_eq!(get_remaining_value(&market.ada).await, 3500);
+    market.save_output(&staff[2], "statement", "statement.json").await;
+    market.save_output(&market.ada, "ticket evidence", "evidence").await;
+    for files in ["statement.json", "statement.json receipt.json evidence"] {
+        assert_eq!(market.settle_files(files).await, (0, "15.00".to_owned(), "35.00".to_owned()), "{files}");
+    }
+}
+
+#[tokio::test]
+async fn receipts_pay_the_sales_that_only_a_lost_till_recorded() {
+    let mut market = Market::start(Network::start().await).await;
+    market.ada.run_line(format!("buy {} 12", market.code)).await;
+    market.save_output(&market.till, "statement", "noon.json").await;
+    market.ada.run_line(format!("buy {} 5", market.code)).await;
+    market.till.process.kill().await.unwrap();
+    market.save_output(&market.ada, "ticket evidence --all-receipts", "receipts").await;
+    for (files, owed, leftover) in
+        [("noon.json", "12.00", "38.00"), ("receipts", "17.00", "33.00"), ("noon.json receipts", "17.00", "33.00")]
+    {
+        assert_eq!(market.settle_files(files).await, (3, owed.to_owned(), leftover.to_owned()), "{files}");
+    }
+}
+
+#[tokio::test]
+async fn receipt_exposes_a_till_that_was_rolled_back_with_its_counter() {
+    let mut market = Market::start(Network::start().await).await;
+    market.till.process.kill().await.unwrap();
+    market.run_script("mkdir clone; cp -a Till Till.state clone");
+    market.till = market.network.start_phone("Till").await;
+    let position = market.ada.run_line(format!("buy {} 12", market.code)).await["position"].take();
+    market.save_output(&market.ada, &format!("receipt {position}"), "ada.json").await;
+    market.till.process.kill().await.unwrap();
+    market.run_script("rm -r Till Till.state; mv clone/* .");
+    market.till = market.network.start_phone("Till").await;
+    let bo = start_customer(&market.network, "Bo", &market.operator.read_csv("tickets.csv")[1]["ticket"]).await;
+    bo.run_line(format!("buy {} 10", market.code)).await;
+    market.till.run_line("dissolve").await;
+    market.save_output(&market.till, "statement", "vendor.json").await;
+    assert_eq!(market.settle_files("ada.json vendor.json").await, (3, "22.00".to_owned(), "38.00".to_owned()));
+    assert_eq!(std::fs::read_dir(market.operator.get_path("out/proofs")).unwrap().count(), 1);
 }

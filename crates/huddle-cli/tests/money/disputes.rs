@@ -25,7 +25,7 @@ async fn payment_between_honest_customers_bears_no_dispute() {
     for (till_name, cheat_name) in [("first", "Cy"), ("second", "Di")] {
         let till = network.start_phone(till_name).await;
         till.run_line(format!("stall open {}", vendor["vendor"])).await;
-        let code = till.run_text(&["invite", "--stall"]).await;
+        let code = till.run_text(&["invite", "--stall", "--with-ledger"]).await;
         let cheat = start_customer(&network, cheat_name, &tickets[0]["ticket"]).await;
         cheat.run_line(format!("buy {code} 50")).await;
         if till_name == "second" {

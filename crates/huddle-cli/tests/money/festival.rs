@@ -1,5 +1,5 @@
 //! The commands of `docs/operator-guide.md`, from issuing tickets to settlement. Expected totals are sums of the
-//! amounts that the test typed.
+//! amounts that the test typed. Its customers hold the stalls' ledgers; `customers.rs` settles the others.
 
 use std::collections::BTreeMap;
 
@@ -60,9 +60,9 @@ async fn festival_settles_to_the_amounts_paid() {
 }
 
 async fn run_stalls(operator: &Operator, network: &Network, tickets: &[CsvRow]) {
-    let tacos = operator.open_stall(network, "Tacos", "Tia").await;
-    let beer = operator.open_stall(network, "Beer", FORMULA_NAME).await;
-    let crepes = operator.open_stall(network, "Crepes", "Cal").await;
+    let tacos = operator.open_stall_with_ledger(network, "Tacos", "Tia").await;
+    let beer = operator.open_stall_with_ledger(network, "Beer", FORMULA_NAME).await;
+    let crepes = operator.open_stall_with_ledger(network, "Crepes", "Cal").await;
     operator.write_file("stalls.csv", format!("group\n{}\n{}\n{}\n", tacos.group_id, beer.group_id, crepes.group_id));
 
     let mut ada = start_customer(network, "Ada", &tickets[0]["ticket"]).await;

@@ -180,7 +180,7 @@ async fn purchase_out_of_range_reads_as_unpaid_only_if_the_command_generated_its
     till.run_json(&["stall", "open", &operator.run_text("issuer vendor Tacos --key issuer.key").await]).await;
     let issue_ticket = async || operator.run_text("issuer ticket 50 --key issuer.key").await;
     let mut old_device = start_customer(&network, "Ada", &issue_ticket().await).await;
-    let code = till.run_text(&["invite", "--stall"]).await;
+    let code = till.run_text(&["invite", "--stall", "--with-ledger"]).await;
     let arguments = ["buy", code.trim(), "9", "--id", "order", "--lapse-after", "20"];
     let position = old_device.run_json(&arguments).await["position"].clone();
     for phone in [&mut till, &mut old_device] {

@@ -306,7 +306,7 @@ async fn repeating_a_pending_purchase_wakes_the_node() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let till = network.start_phone("Till").await;
     till.run_line(format!("stall open {}", operator.run_text("issuer vendor Tacos --key issuer.key").await)).await;
-    let code = till.run_text(&["invite", "--stall"]).await;
+    let code = till.run_text(&["invite", "--stall", "--with-ledger"]).await;
     let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
     ada.run_line(format!("buy {code} 1")).await;
     send_signal(&till, Signal::SIGSTOP);

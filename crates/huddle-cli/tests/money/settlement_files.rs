@@ -5,7 +5,7 @@ use huddle_ledger::testing::{TestGroup, create_genesis};
 use huddle_ledger::{Proof, Statement};
 use huddle_types::{AccountId, Operation, SaleResult, TopUp};
 
-use crate::common::{CommandOutput, Network, build_command, wait_until};
+use crate::common::{CommandOutput, Network, build_command};
 use crate::support::{Operator, get_remaining_value, start_customer};
 
 #[tokio::test]
@@ -72,7 +72,8 @@ async fn evidence_of_two_holders_shares_a_directory() {
         let customer = start_customer(&network, name, &ticket).await;
         let position = stall.serve_customer(&customer, "30").await;
         stall.vendor.run_line(format!("refund {position} 30")).await;
-        wait_until(async || get_remaining_value(&customer).await == 3000).await;
+        customer.run_line("wake").await;
+        assert_eq!(get_remaining_value(&customer).await, 3000);
         customer.run_line(format!("ticket evidence --output {}", directory.display())).await;
     }
     assert_eq!(std::fs::read_dir(directory).unwrap().count(), 2);

@@ -83,6 +83,12 @@ impl Operator {
         let code = vendor.run_text(&["invite", "--stall"]).await;
         Stall { vendor, group_id: status["group_id"].as_str().unwrap().to_owned(), code }
     }
+
+    /// Like [`Self::open_stall`], with a code whose payers join the stall.
+    pub async fn open_stall_with_ledger(&self, network: &Network, name: &'static str, vendor_name: &str) -> Stall {
+        let stall = self.open_stall(network, name, vendor_name).await;
+        Stall { code: stall.vendor.run_text(&["invite", "--stall", "--with-ledger"]).await, ..stall }
+    }
 }
 
 impl Stall {

@@ -58,7 +58,7 @@ async fn stall_refuses_foreign_copied_and_over_limit_tickets_without_using_their
     assert_eq!(ada.run_line("ticket list").await[1]["remaining"], 6100);
 
     let copier = start_customer(&network, "Copier", &ticket).await;
-    assert_eq!(copier.expect_rejection(format!("buy {} 1", stall.code)).await, "ticket_used");
+    assert_eq!(copier.expect_rejection(format!("buy {} 1", stall.code)).await, "draw_overlap");
     assert_eq!(get_remaining_value(&copier).await, 10_000);
     assert_eq!(stall.vendor.run_line("balance").await["final"], 3900);
 }
@@ -81,9 +81,7 @@ async fn proof_from_an_interim_settlement_blocks_the_ticket() {
         .expect_text(3);
     let proof_path = operator.get_path("interim").join(&operator.read_csv("interim/tickets.csv")[0]["proof"]);
     let (stall, customer) = &visits[0];
-    for member in [&stall.vendor, customer] {
-        member.run_json(&["ticket", "block", proof_path.to_str().unwrap()]).await;
-    }
+    stall.vendor.run_json(&["ticket", "block", proof_path.to_str().unwrap()]).await;
     assert_eq!(customer.expect_rejection(format!("buy {} 1", stall.code)).await, "ticket_blocked");
     stall.vendor.run_json(&["ticket", "proofs", "--output", operator.get_path("held").to_str().unwrap()]).await;
     operator.run_text(format!("verify held/{}", proof_path.file_name().unwrap().display())).await;
@@ -103,14 +101,15 @@ async fn tickets_combine_and_a_refund_is_spent_at_another_stall() {
     ada.expect_error(&["buy", &tacos.code, "1", "--lapse-after", "601"], "invalid_argument").await;
 
     tacos.vendor.run_line(format!("refund {position} 35")).await;
-    wait_until(async || get_remaining_value(&ada).await == 2500).await;
+    ada.run_line("wake").await;
+    assert_eq!(get_remaining_value(&ada).await, 2500);
     let history = tacos.vendor.run_line("export").await;
     let payment = history.as_array().unwrap().iter().find(|entry| entry["position"] == position).unwrap();
     assert_eq!(payment["refunded_amount"], 3500);
     beer.serve_customer(&ada, "35").await;
 
     let directory = operator.get_path("statements");
-    ada.run_json(&["ticket", "evidence", "--output", directory.to_str().unwrap()]).await;
+    ada.run_json(&["ticket", "evidence", "--all-receipts", "--output", directory.to_str().unwrap()]).await;
     beer.vendor.run_json(&["statement", "--output", directory.join("Beer.json").to_str().unwrap()]).await;
     let report =
         operator.run_command(format!("settle statements --issuer {} --json", operator.issuer)).await.expect_json(3);
@@ -204,7 +203,7 @@ async fn settlement_counts_and_names_every_replacement_of_a_ticket() {
 #[tokio::test]
 async fn each_file_settles_its_sale_after_the_stall_has_lost_its_quorum() {
     let (operator, network) = (Operator::create().await, Network::start().await);
-    let stall = operator.open_stall(&network, "Tacos", "Tia").await;
+    let stall = operator.open_stall_with_ledger(&network, "Tacos", "Tia").await;
     let mut staff = Vec::new();
     for name in ["Sam", "Sue", "Sid"] {
         let phone = network.start_phone(name).await;

@@ -22,7 +22,7 @@ async fn till_with_two_histories_is_exposed_and_settlement_honours_both() {
     operator.write_file("orders.csv", "amount\n40\n40\n");
     operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
     let tickets = operator.read_csv("tickets.csv");
-    let Stall { mut vendor, group_id, code } = operator.open_stall(&front, "Tacos", "Tia").await;
+    let Stall { mut vendor, group_id, code } = operator.open_stall_with_ledger(&front, "Tacos", "Tia").await;
     operator.write_file("stalls.csv", format!("group\n{group_id}\n"));
     vendor.process.kill().await.unwrap();
     copy_device("Tacos", &front, &back);

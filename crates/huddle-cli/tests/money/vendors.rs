@@ -33,7 +33,7 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     let older = staff.run_line(format!("stall sales --before {}", newest["next_cursor"])).await;
     assert_eq!([&newest["entries"][0], &older["entries"][0]], [&sales[0], &sales[1]]);
     assert_eq!(sales[1]["reference"], price["reference"]);
-    assert_eq!(customer.expect_rejection("stall reopen").await, "permission_denied");
+    assert_eq!(customer.expect_rejection("stall reopen").await, "customer_only");
 
     drop(till);
     let reopened = staff.run_line("stall reopen").await;
@@ -94,7 +94,7 @@ async fn closing_markdown_fence_is_refused_with_its_row() {
 }
 
 #[tokio::test]
-async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_superseded_after_a_leave() {
+async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_withdrawn_by_a_leave() {
     let (operator, network) = (Operator::create().await, Network::start().await);
     let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
     let (mut till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
@@ -116,7 +116,7 @@ async fn unsigned_purchase_holds_back_one_at_the_reopened_stall_and_is_supersede
     customer.run_line(format!("leave --no-wait --group {old_group}")).await;
     customer.run_line(format!("buy {new_code} 10 --id order")).await;
     let result = customer.run_command(&["wait", "order", "--group", old_group, "--json"]).await;
-    assert_eq!(result.expect_json(4)["reason"], "superseded");
+    assert_eq!(result.expect_json(4)["reason"], "lapsed");
 }
 
 #[tokio::test]

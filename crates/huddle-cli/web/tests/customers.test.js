@@ -5,19 +5,10 @@ import { test } from "node:test";
 import { openStall, payCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
 import { clickButton, pasteCode, readOrder, selectTab, submitForm, waitForItem } from "./harness.js";
 
-/** @import { TestContext } from "node:test" */
 /** @import { Device } from "./devices.js" */
 
 /** A customer's datagram without a request is smaller, and one with a request is larger. */
 const MAX_HELLO_BYTES = 150;
-
-/**
- * @param {TestContext} context
- * @returns {ReturnType<typeof openStall>}
- */
-function openVisitedStall(context) {
-  return openStall(context, ["50"], [], false);
-}
 
 /**
  * Has `customer` sign a purchase of 5.00, and isolates `till` before it gets that.
@@ -32,7 +23,7 @@ async function startUnansweredPurchase({ till, customer, code }) {
 }
 
 test("two orders of one amount get a question, two cards and two sales (bug 241)", async (context) => {
-  const stall = await openVisitedStall(context);
+  const stall = await openStall(context);
   const page = await stall.customer.openWallet();
   await startUnansweredPurchase(stall);
   await payCode(page, stall.code, "5");
@@ -49,10 +40,10 @@ test("two orders of one amount get a question, two cards and two sales (bug 241)
 
 for (const hasPrice of [true, false]) {
   test(`a second attempt ${hasPrice ? "by price code" : "of another amount"} is not paid, beside the order that is`, async (context) => {
-    const stall = await openVisitedStall(context);
+    const stall = await openStall(context);
     const [page, priceCode] = [
       await stall.customer.openWallet(),
-      await stall.till.runLine("stall price 6 --with-ledger=false"),
+      await stall.till.runLine("stall price 6"),
     ];
     await startUnansweredPurchase(stall);
     await pasteCode(page, "Pay a stall", hasPrice ? priceCode : stall.code);
@@ -70,7 +61,7 @@ for (const hasPrice of [true, false]) {
 }
 
 test("after a lost response and a restore, the next form names the purchase", async (context) => {
-  const { till, customer, code } = await openVisitedStall(context);
+  const { till, customer, code } = await openStall(context);
   await customer.createBackup();
   let page = await customer.openWallet();
   await page.route("**/stall-payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
@@ -85,8 +76,8 @@ test("after a lost response and a restore, the next form names the purchase", as
 });
 
 test("a paid price code is named at its next scan, also after the stall was removed and paid again", async (context) => {
-  const { till, customer, code } = await openVisitedStall(context);
-  const [page, priceCode] = [await customer.openWallet(), await till.runLine("stall price 8 --with-ledger=false")];
+  const { till, customer, code } = await openStall(context);
+  const [page, priceCode] = [await customer.openWallet(), await till.runLine("stall price 8")];
   await pasteCode(page, "Pay a stall", priceCode);
   await clickButton(page, "Pay 8.00 EUR");
   await readOrder(page, "8.00 EUR");
@@ -101,7 +92,7 @@ test("a paid price code is named at its next scan, also after the stall was remo
 });
 
 test("a refund appears once the customer asks in range", async (context) => {
-  const { till, customer, code } = await openVisitedStall(context);
+  const { till, customer, code } = await openStall(context);
   const [page, tillPage] = [await customer.openWallet(), await till.openWallet()];
   await waitForText(tillPage, "Only this device has the sales");
   await payCode(page, code, "9");

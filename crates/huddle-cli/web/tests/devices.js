@@ -204,7 +204,7 @@ export async function formGroup(context, names, transport) {
  * @returns {Promise<{till: Device, customer: Device, code: string, addDevice: () => Promise<Device>,
  *   issueCode: (...options: string[]) => Promise<string>}>}
  */
-export async function openStall(context, ticketValues = ["50"], currencyOptions = [], hasLedger = true) {
+export async function openStall(context, ticketValues = ["50"], currencyOptions = [], hasLedger = false) {
   const [transport, { issueCode }] = [await startRadio("--loss=0"), await createIssuer()];
   const addDevice = () => Device.createDevice(context, transport);
   const [till, customer] = [await addDevice(), await addDevice()];
@@ -214,7 +214,7 @@ export async function openStall(context, ticketValues = ["50"], currencyOptions 
   return {
     till,
     customer,
-    code: await till.runLine(`invite --stall --with-ledger=${hasLedger}`),
+    code: await till.runLine(`invite --stall${hasLedger ? " --with-ledger" : ""}`),
     addDevice,
     issueCode,
   };

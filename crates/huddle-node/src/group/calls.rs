@@ -4,7 +4,8 @@ use huddle_engine::{
     Balance, Engine, EntryPage, Error as EngineError, MemberView, PageQuery, Phase, Request, Status, SubmissionId,
     SubmissionState, SubmissionView,
 };
-use huddle_types::Instant;
+use huddle_ledger::Proof;
+use huddle_types::{Instant, StallCode};
 
 use super::Group;
 use crate::customer::{Order, VisitReader, VisitState};
@@ -17,7 +18,7 @@ impl Group {
     }
 
     /// Returns whether the device pays here as a customer. Former staff do so beside their store.
-    pub(super) fn uses_visit(&self) -> bool {
+    fn uses_visit(&self) -> bool {
         self.is_visit() || self.has_visit() && self.read(|engine, _| Ok(engine.has_ended())).unwrap_or(false)
     }
 
@@ -129,7 +130,7 @@ impl Group {
         let receipt =
             self.has_visit().then(|| self.read_visit(|visit| Ok(visit.find_receipt(position)))).transpose()?;
         match receipt.flatten() {
-            Some(_) => Err(Error::CustomerOnly),
+            Some(receipt) => Ok(<Proof>::SaleReceipt(Box::new(receipt)).to_json()),
             None if self.is_visit() => {
                 let reason = format!("this device has no purchase at position {position}; choose one from the history");
                 Err(EngineError::InvalidArgument { parameter: "position", reason }.into())
@@ -166,7 +167,7 @@ impl Group {
     }
 
     /// Submits a purchase, a transfer to the till or a top-up as a customer. Transfers are independent of each other.
-    pub(super) fn submit_to_visit(&self, id: &SubmissionId, request: Request) -> Result<SubmissionView> {
+    pub(super) async fn submit_to_visit(&self, id: &SubmissionId, request: Request) -> Result<SubmissionView> {
         let context = &self.0.context;
         if let Request::TopUp { top_up } = &request {
             if top_up.group != self.0.id {
@@ -178,6 +179,7 @@ impl Group {
             let code = self.read_visit(|visit| Ok(visit.get_visit().code.clone()))?;
             let is_independent = matches!(request, Request::Transfer { .. });
             let order = Order::new(request, "", code.genesis.founder, is_independent)?;
+            self.wait_for_refunds(&code, id, &order).await?;
             let _guard = context.stalls.lock_purchases();
             if let Some(vendor) = code.genesis.extension.vendor.as_ref().filter(|_| self.get_submission(id).is_err()) {
                 context.stalls.supersede_purchases(vendor.key, self.0.id, id)?;
@@ -186,6 +188,14 @@ impl Group {
             context.customer.submit_purchase(context, &code, id, order, true)?;
         }
         self.get_submission(id)
+    }
+
+    /// Waits up to 3 s for the refunds of this visited stall, if only they can cover the new purchase `id`.
+    pub(crate) async fn wait_for_refunds(&self, code: &StallCode, id: &SubmissionId, order: &Order) -> Result<()> {
+        if self.0.context.customer.refresh_for_shortfall(&self.0.context, code, id, order)? {
+            self.wait_for_visit(|visit| (!visit.get_balance().is_refreshing).then_some(())).await?;
+        }
+        Ok(())
     }
 
     /// Waits until the group's phase satisfies `is_expected`, and returns it.

@@ -3,6 +3,7 @@
 use huddle_engine::{
     CustomerSummary, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
 };
+use huddle_ledger::Proof;
 use huddle_types::{CustomerCode, GroupId, SaleReceipt};
 
 use super::tickets::end_sleep;
@@ -17,7 +18,7 @@ impl Node {
     ///
     /// The purchase lapses unless the stall orders it in time. Of the purchases that are pending together at one stall, at
     /// most one is applied. Repeating a call with the same `id` never pays twice: another stall of the same vendor refuses
-    /// it with `ambiguous_group`, unless it had no effect.
+    /// it with `ambiguous_group`, unless it had no effect. Before it refuses for lack of funds, it waits up to 3 s for refunds.
     pub fn pay_code(
         &self,
         code: &ScannedCode,
@@ -30,7 +31,7 @@ impl Node {
         self.device.context.block_on(self.pay_code_async(code, name, id, amount, reference, options))
     }
 
-    /// Like [`Self::pay_code`], without blocking the thread while a member waits for a barrier.
+    /// Like [`Self::pay_code`], without blocking the thread while it waits for the stall.
     pub async fn pay_code_async(
         &self,
         code: &ScannedCode,
@@ -63,7 +64,9 @@ impl Node {
         }
         self.check_unknown_code(code)?;
         let order = Order::new(request, name, genesis.founder, is_further_order)?;
-        let (visit, _guard) = (Group::from_visit(group_id, context.clone()), context.stalls.lock_purchases());
+        let visit = Group::from_visit(group_id, context.clone());
+        visit.wait_for_refunds(&code.stall, &id, &order).await?;
+        let _guard = context.stalls.lock_purchases();
         if visit.get_submission(&id).is_err() {
             self.check_other_groups(genesis, &id, &order.request, is_new_id)?;
         }
@@ -136,6 +139,14 @@ impl Node {
             );
         }
         Ok(receipts)
+    }
+
+    /// Like [`Self::list_sale_receipts`], as files for `huddle settle`, each with its stall's id.
+    pub fn export_sale_receipts(&self, is_returned_only: bool) -> Result<Vec<(GroupId, String)>> {
+        let export_receipt = |receipt: SaleReceipt| {
+            (receipt.genesis.compute_group_id(), <Proof>::SaleReceipt(Box::new(receipt)).to_json())
+        };
+        Ok(self.list_sale_receipts(is_returned_only)?.into_iter().map(export_receipt).collect())
     }
 
     pub(super) fn delete_visit(&self, group_id: GroupId) -> Result<()> {

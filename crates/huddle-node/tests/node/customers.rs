@@ -260,9 +260,12 @@ async fn refund_returns_once_and_funds_the_next_purchase() {
 
     scenario.refund_sale(position, 6).await;
     scenario.complete_purchase("last", 10).await;
-    submit_purchase(&scenario.customer, &scenario.code, "beyond", 1).unwrap();
+    assert_eq!(submit_purchase(&scenario.customer, &scenario.code, "beyond", 1), Err("ticket_exhausted"));
+    scenario.channel.set_blocked(true);
+    assert!(submit_purchase(&scenario.customer, &scenario.code, "beyond", 1).unwrap().is_in_progress());
+    scenario.channel.set_blocked(false);
     let view = wait_for_result(&scenario.customer, &scenario.code, "beyond").await;
-    assert_eq!(view.reason.as_deref(), Some("ticket_exhausted"));
+    assert!(view.is_withdrawn, "{view:?}");
     assert_eq!((scenario.get_funds(), scenario.get_takings()), ((0, 0), 100));
     assert_eq!(scenario.customer.node.list_sale_receipts(true).unwrap().len(), 1);
 }
