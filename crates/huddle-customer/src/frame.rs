@@ -34,6 +34,16 @@ impl From<RosterDigest> for RosterHint {
     }
 }
 
+/// A prefix of a [`SaleId`], which tells one customer's requests apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaleHint([u8; 2]);
+
+impl From<SaleId> for SaleHint {
+    fn from(id: SaleId) -> Self {
+        Self(std::array::from_fn(|index| id.0[index]))
+    }
+}
+
 /// What crosses the air.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Frame {
@@ -121,7 +131,7 @@ pub enum Subject {
 }
 
 /// A voter's sign of life.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Open {
     /// [`Query::round`].
     pub round: u8,
@@ -137,6 +147,8 @@ pub struct Open {
     pub clock_s: u32,
     /// The time from a request to its shares that is rarely exceeded.
     pub expected_wait_ms: u16,
+    /// The polled sales that the voter has never seen.
+    pub unknown_sales: Vec<SaleHint>,
 }
 
 /// Whether a stall takes new purchases.

@@ -1,6 +1,6 @@
 //! One question to a stall, and the shares that have answered it so far.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::{
     GroupId, Instant, PaymentSource, PurchaseId, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult,
@@ -53,6 +53,8 @@ pub(crate) struct Inquiry {
     pub submitted_at: Option<Instant>,
     /// When it was last sent as a request, until the voters are heard at work.
     pub unacknowledged_since: Option<Instant>,
+    /// The voters that have said since then that they lack it.
+    pub unaware_voters: BTreeSet<u8>,
     /// `None` once the retries have stopped.
     pub due_at: Option<Instant>,
     pub attempt_count: u32,
@@ -69,6 +71,7 @@ impl Inquiry {
             should_send_request,
             submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
+            unaware_voters: BTreeSet::new(),
             due_at: Some(now),
             attempt_count: 0,
             shares,

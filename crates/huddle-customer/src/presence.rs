@@ -79,11 +79,11 @@ impl Presence {
     }
 
     /// Records `open`, and returns whether it completes a quorum.
-    pub fn handle_open(&mut self, now: Instant, open: Open) -> bool {
+    pub fn handle_open(&mut self, now: Instant, open: &Open) -> bool {
         if open.round != self.round || self.round_started_at.is_none_or(|time| now - time >= ROUND_DURATION) {
             return false;
         }
-        self.opens.insert(open.voter_index, (open, now));
+        self.opens.insert(open.voter_index, (open.clone(), now));
         let opens = || self.opens.values().map(|(open, _)| open);
         let voter_count = usize::from(get_median(opens().map(|open| open.voter_count)));
         self.voter_count = Some(voter_count);
@@ -92,7 +92,8 @@ impl Presence {
         if !is_vouched && self.opens.len() < get_quorum(voter_count) {
             return false;
         }
-        let readings = self.opens.values().map(|&(open, at)| Reading { at, clock_s: open.clock_s }.extrapolate(now));
+        let readings =
+            self.opens.values().map(|&(ref open, at)| Reading { at, clock_s: open.clock_s }.extrapolate(now));
         self.reading = Some(Reading { at: now, clock_s: get_median(readings) });
         self.confirmation = Some((now, get_median(opens().map(|open| open.service))));
         (self.heard_voters, self.round_started_at) = (self.opens.keys().copied().collect(), None);

@@ -1,6 +1,7 @@
 //! A customer's side of its exchange with one stall.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,15 +26,23 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// At 20% loss each way and 10% collisions, one exchange in a hundred needs more attempts. Later ones back off.
 const PROMPT_ATTEMPT_COUNT: u32 = 6;
+/// The same while the channel is beyond its target.
+const LOADED_PROMPT_ATTEMPT_COUNT: u32 = 2;
+/// The voters' shares of one result follow each other within about this part of the expected wait.
+const SHARE_SPREAD_DIVISOR: u32 = 5;
 /// A query costs more airtime than a request, so a payer that still awaits a result collects requests for this long.
-const BATCH_INTERVAL: Duration = Duration::from_millis(200);
+const BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// After this many queries with the whole key, a voter has missed all of them once in a hundred sessions.
 const KEYED_QUERY_COUNT: u32 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 /// Retries stop once the deadline has passed and the stall has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// No further part is added to a query of this size, so that it mostly takes one datagram.
-const FULL_QUERY_BYTES: usize = 700;
+const FULL_QUERY_BYTES: usize = 1000;
+/// This many new requests wait for no further one.
+const FULL_QUERY_REQUEST_COUNT: usize = 6;
+/// With this many unanswered, further purchases stay unsigned.
+const MAX_INQUIRY_COUNT: usize = 64;
 /// How many of the latest blocks accompany a request.
 const MAX_REVOCATION_COUNT: usize = 4;
 /// A customer measures no loss. The repair symbols of a fragmented query assume this much delivery.
@@ -120,6 +129,8 @@ pub struct Visit {
     /// The number of queries in `session`, and the time of the last.
     query_count: u32,
     queried_at: Instant,
+    /// When the last answer came, or the oldest inquiry began if that is later.
+    answered_at: Instant,
     roster: Option<TrustedRoster>,
     revocations: Vec<TicketRevocation>,
     presence: Presence,
@@ -148,6 +159,7 @@ impl Visit {
             roster: TrustedRoster::select_initial(&code, roster),
             query_count: 0,
             queried_at: Instant::default(),
+            answered_at: Instant::default(),
             presence: Presence::default(),
             hello: None,
             inquiries: BTreeMap::new(),
@@ -163,6 +175,11 @@ impl Visit {
             verifier,
             rng,
         })
+    }
+
+    /// Sets the channel's bitrate, by which the retries back off. Without it they assume 1 Mbit/s.
+    pub fn set_bitrate(&mut self, bitrate_bps: NonZeroU64) {
+        self.link.set_bitrate(bitrate_bps);
     }
 
     /// Returns the stall's code.
@@ -183,15 +200,15 @@ impl Visit {
 
     /// Returns whether a purchase may be signed at `now`. Only [`handle_datagram`](Self::handle_datagram) makes it so.
     pub fn get_stall_state(&self, now: Instant) -> StallState {
-        self.presence.get_state(now)
+        match self.presence.get_state(now) {
+            StallState::Available { .. } if self.inquiries.len() >= MAX_INQUIRY_COUNT => StallState::Overloaded,
+            state => state,
+        }
     }
 
     /// Sends `request`, which was just signed and **is durable**, until it is answered.
     pub fn submit_request(&mut self, now: Instant, request: SaleRequest) {
-        let is_batched =
-            self.inquiries.values().any(|inquiry| inquiry.should_send_request && inquiry.attempt_count > 0);
-        let due_at = if is_batched { now.max(self.queried_at + BATCH_INTERVAL) } else { now };
-        self.add_inquiry(due_at, Question::from_request(&self.group, request), true);
+        self.add_inquiry(now, Question::from_request(&self.group, request), true);
     }
 
     /// Asks for the result of a stored `request`, and sends it if the stall has none. For one that is already applied, the
@@ -217,12 +234,15 @@ impl Visit {
 
     fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) {
         self.active_at = now;
+        if self.inquiries.is_empty() {
+            self.answered_at = now;
+        }
         self.inquiries.entry(question.get_subject()).or_insert(Inquiry::new(now, question, should_send_request));
     }
 
     /// Retries everything at once and without backoff, because the user has scanned the code again or the device has woken.
     pub fn restart_retries(&mut self, now: Instant) {
-        (self.active_at, self.hello) = (now, self.hello.map(|_| (now, 0)));
+        (self.active_at, self.answered_at, self.hello) = (now, now, self.hello.map(|_| (now, 0)));
         self.inquiries.values_mut().for_each(|inquiry| (inquiry.due_at, inquiry.attempt_count) = (Some(now), 0));
     }
 
@@ -235,7 +255,7 @@ impl Visit {
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
         match self.link.handle_datagram(now, peer, datagram) {
             CustomerInput::Foreign => {
-                self.handle_foreign_datagram(peer);
+                self.handle_voter_traffic(peer);
                 return false;
             }
             CustomerInput::Incomplete => {}
@@ -253,12 +273,12 @@ impl Visit {
     }
 
     /// A customer cannot read events. But idle voters are silent, so their traffic suggests that a request has arrived.
-    fn handle_foreign_datagram(&mut self, peer: PeerId) {
+    fn handle_voter_traffic(&mut self, peer: PeerId) {
         if self.presence.has_several_voters() && self.voter_peers.values().any(|&voter| voter == peer) {
             let wait = self.presence.get_expected_wait();
             for inquiry in self.inquiries.values_mut() {
                 if let Some(sent_at) = inquiry.unacknowledged_since.take() {
-                    inquiry.due_at = inquiry.due_at.max(Some(sent_at + wait));
+                    (inquiry.due_at, inquiry.should_send_request) = (inquiry.due_at.max(Some(sent_at + wait)), false);
                 }
             }
         }
@@ -267,19 +287,27 @@ impl Visit {
     fn handle_open(&mut self, now: Instant, peer: PeerId, open: Open) {
         self.voter_peers.insert(open.voter_index, peer);
         let was_unheard = self.get_stall_state(now) == StallState::Unheard;
-        if !self.presence.handle_open(now, open) {
-            return;
+        if self.presence.handle_open(now, &open) {
+            (self.active_at, self.hello) = (now, self.hello.map(|_| (now, 0)));
         }
-        self.active_at = now;
-        self.hello = self.hello.map(|_| (now, 0));
+        let is_present = self.get_stall_state(now) != StallState::Unheard;
         for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.has_shares()) {
-            if inquiry.question.get_request().is_some() && (was_unheard || !inquiry.should_send_request) {
-                (inquiry.should_send_request, inquiry.due_at) = (true, Some(now));
+            let Subject::Sale(id) = inquiry.question.get_subject() else { continue };
+            if open.unknown_sales.contains(&id.into()) {
+                inquiry.unaware_voters.insert(open.voter_index);
+            }
+            // One voter in five misses a request that another one carries.
+            let is_lost = inquiry.unaware_voters.len() >= usize::from(open.voter_count).min(2);
+            let is_news = is_lost && !inquiry.should_send_request;
+            inquiry.should_send_request |= is_news;
+            if is_present && (is_news || was_unheard && inquiry.should_send_request) {
+                inquiry.due_at = Some(now);
             }
         }
     }
 
     fn handle_share(&mut self, now: Instant, peer: PeerId, share: &ResultShare) {
+        self.handle_voter_traffic(peer);
         let is_answered =
             |(subject, inquiry): (&Subject, &Inquiry)| inquiry.question.is_answered_by(share).then_some(*subject);
         let subjects = Vec::from_iter(self.inquiries.iter().filter_map(is_answered));
@@ -297,7 +325,7 @@ impl Visit {
         self.active_at = now;
         self.inquiries.values_mut().for_each(|inquiry| inquiry.due_at = inquiry.due_at.or(Some(now)));
         // The other voters store the result at about the same time.
-        let poll_at = now + RETRY_INTERVAL.max(self.presence.get_expected_wait() / 4);
+        let poll_at = now + RETRY_INTERVAL.max(self.presence.get_expected_wait() / SHARE_SPREAD_DIVISOR);
         for subject in &subjects {
             let inquiry = self.inquiries.get_mut(subject).expect("the subject is a key of inquiries");
             let is_first = !inquiry.has_shares();
@@ -306,6 +334,9 @@ impl Visit {
                 (inquiry.due_at, inquiry.unacknowledged_since, inquiry.attempt_count) = (Some(poll_at), None, 1);
                 inquiry.submitted_at.into_iter().for_each(|time| self.presence.record_wait(now - time));
             }
+        }
+        if is_verified && !subjects.is_empty() {
+            self.answered_at = now;
         }
         self.finish_inquiries(subjects);
     }
@@ -331,7 +362,7 @@ impl Visit {
             let inquiry = self.inquiries.remove(&subject).expect("the subject is a key of inquiries");
             if let Output::Answered { result: SaleResult::Applied { .. }, receipt, .. } = &output {
                 self.known_sources.extend(receipt.request.terms.draws.iter().map(|draw| draw.source));
-                self.revocations.retain(|_| !inquiry.should_send_request);
+                self.revocations.retain(|_| inquiry.submitted_at.is_none());
             }
             self.outputs.push_back(output);
         }
@@ -352,7 +383,13 @@ impl Visit {
 
     /// Returns when to call [`poll_transmit`](Self::poll_transmit).
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.inquiries.values().filter_map(|inquiry| inquiry.due_at).chain(self.get_hello_time()).min()
+        let due_at = self.inquiries.values().filter_map(|inquiry| inquiry.due_at).chain(self.get_hello_time()).min()?;
+        let requests = || self.inquiries.values().filter(|inquiry| inquiry.question.get_request().is_some());
+        let is_full = requests().filter(|inquiry| inquiry.attempt_count == 0).count() >= FULL_QUERY_REQUEST_COUNT;
+        // However many requests a payer has, its queries slow down with the time for which none was answered.
+        let interval = ((self.queried_at - self.answered_at) / 2).clamp(BATCH_INTERVAL, MAX_RETRY_INTERVAL);
+        let is_paced = requests().count() + usize::from(self.hello.is_some()) > 1 && !is_full;
+        Some(if is_paced { due_at.max(self.queried_at + interval) } else { due_at })
     }
 
     fn get_hello_time(&self) -> Option<Instant> {
@@ -360,8 +397,10 @@ impl Visit {
     }
 
     fn draw_retry_interval(&mut self, now: Instant, base: Duration, attempt_count: u32) -> Duration {
-        let base = base.max(RETRY_INTERVAL).mul_f64(self.link.get_backoff_factor(now));
-        let backoff = 1 << attempt_count.saturating_sub(PROMPT_ATTEMPT_COUNT).min(u8::BITS);
+        let load_factor = self.link.get_backoff_factor(now);
+        let base = base.max(RETRY_INTERVAL).mul_f64(load_factor);
+        let prompt_count = if load_factor > 1.0 { LOADED_PROMPT_ATTEMPT_COUNT } else { PROMPT_ATTEMPT_COUNT };
+        let backoff = 1 << attempt_count.saturating_sub(prompt_count).min(u8::BITS);
         (base * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.1))
     }
 
@@ -440,13 +479,14 @@ impl Visit {
         let base = match (is_request, inquiry.has_shares()) {
             (true, _) if is_overheard => ACKNOWLEDGEMENT_TIMEOUT,
             (true, _) => wait,
-            (false, true) => wait / 4,
-            (false, false) => wait / 2,
+            (false, true) => wait / SHARE_SPREAD_DIVISOR,
+            (false, false) => wait / 3,
         };
         let due_at = now + self.draw_retry_interval(now, base, attempt_count);
         let inquiry = self.inquiries.get_mut(&subject)?;
         (inquiry.due_at, inquiry.attempt_count) = ((!is_stopped).then_some(due_at), attempt_count);
         inquiry.unacknowledged_since = is_request.then_some(now);
+        inquiry.unaware_voters.retain(|_| !is_request);
         (!is_stopped).then_some(part)
     }
 }

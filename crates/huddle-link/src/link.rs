@@ -186,6 +186,11 @@ impl Link {
         self.channel.get_topology().neighbor_count + 1
     }
 
+    /// Returns how many devices other than members have sent this stall a customer frame in the last few seconds.
+    pub fn count_customers(&self) -> usize {
+        self.channel.count_customers()
+    }
+
     /// Returns when a probe last arrived from `peer`. Its later turns are queued behind the rest of that train.
     pub fn get_last_probe_time(&self, peer: PeerId) -> Option<Instant> {
         self.channel.get_last_probe_time(peer)
@@ -214,7 +219,11 @@ impl Link {
                 }
                 // Customers are no members, so their frames count as another group's traffic.
                 self.channel.record_foreign(now, peer, datagram);
-                match self.customer_link.as_mut().map(|link| link.open_datagram(now, peer, datagram)) {
+                let input = self.customer_link.as_mut().map(|link| link.open_datagram(now, peer, datagram));
+                if input.as_ref().is_some_and(|input| *input != CustomerInput::Foreign) {
+                    self.channel.record_own_customer(now, Some(peer), datagram.len());
+                }
+                match input {
                     None | Some(CustomerInput::Foreign) => {}
                     Some(CustomerInput::Incomplete) => return true,
                     Some(CustomerInput::Frame(frame)) => {
@@ -302,6 +311,7 @@ impl Link {
         let Some(link) = &mut self.customer_link else { return Ok(()) };
         for payload in link.seal_frame(frame, self.channel.get_delivery_ratio())? {
             self.channel.record_foreign(now, OWN_PEER, &payload);
+            self.channel.record_own_customer(now, None, payload.len());
             self.channel.monitor.iter_mut().for_each(|monitor| monitor.record_sent(payload.len()));
             self.statistics.sent_count += 1;
             self.statistics.sent_bytes += payload.len() as u64;

@@ -9,7 +9,7 @@ mod shares;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_customer::frame::{Frame, Open, Part, Query, RosterHint, Service, Subject};
+use huddle_customer::frame::{Frame, Open, Part, Query, RosterHint, SaleHint, Service, Subject};
 use huddle_customer::{PRESENCE_TIMEOUT, StallSecret};
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
 use huddle_store::{Result as StoreResult, Store};
@@ -27,7 +27,7 @@ use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
 const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_PENDING_COUNT: usize = 2048;
+const MAX_PENDING_COUNT: usize = 1024;
 /// How many voters answer a `Hello` while each can speak for a quorum.
 const VOUCHING_VOTER_COUNT: usize = 2;
 /// A sole till sends a frame twice unless it has sent more than one per this interval, beyond a burst.
@@ -57,6 +57,8 @@ pub(crate) struct Context<'a> {
 /// A request without a result.
 struct PendingSale {
     seen_at: Instant,
+    /// Whether this voter has queued it, or waits to take it over.
+    is_held: bool,
     /// The unordered event that holds it.
     event: Option<EventId>,
     /// Where its share goes, once this voter has heard the customer.
@@ -115,23 +117,24 @@ impl Till {
             let proof = self.roster_proofs.find_proof(ledger, context.store, query.trusted_epoch)?;
             proof.into_iter().for_each(|proof| self.opens.push_roster_proof(customer, proof));
         }
-        let (mut should_open, mut items) = (false, Vec::new());
+        let (mut has_hello, mut unknown_sales, mut items) = (false, Vec::new(), Vec::new());
         for part in query.parts.iter().take(Query::MAX_PARTS) {
             match part {
-                Part::Hello => should_open = true,
+                Part::Hello => has_hello = true,
                 Part::Request { request, remaining_s } => {
-                    items.extend(self.handle_request(context, customer, request, *remaining_s))
+                    items.extend(self.handle_request(context, customer, request, *remaining_s, rank < CARRIER_COUNT))
                 }
                 Part::Revocation(revocation) => items.extend(
                     Some(Item::RevokeTicket(Box::new(revocation.clone()))).filter(|item| ledger.has_effect(item)),
                 ),
                 Part::Poll { answered, .. } if has_roster && answered.contains(own_index) => {}
-                Part::Poll { subject, .. } => should_open |= !self.handle_poll(ledger, customer, *subject),
+                Part::Poll { subject, .. } => unknown_sales.extend(self.handle_poll(ledger, customer, *subject)),
             }
         }
         let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
-        if should_open && is_needed && !query.opened.contains(own_index) {
-            let open = self.build_open(context, query.round, own_index);
+        let is_asked = (has_hello || !unknown_sales.is_empty()) && !query.opened.contains(own_index);
+        if is_asked && is_needed || rank == 0 && !unknown_sales.is_empty() {
+            let open = self.build_open(context, query.round, own_index, unknown_sales);
             open.into_iter().for_each(|open| self.opens.push_open(customer, session.seal_open(&open)));
         }
         let find_id = |key| Some(ledger.roster().find_voter_by_key(key)?.id);
@@ -141,13 +144,14 @@ impl Till {
         Ok(items.into_iter().filter(|_| rank < CARRIER_COUNT).map(hold_item).collect())
     }
 
-    /// Returns the item that orders `request`, unless it has a result, is in an event, or is not authentic.
+    /// Returns the item that orders `request`, unless it has a result, is under way, or is not authentic.
     fn handle_request(
         &mut self,
         context: &Context,
         customer: Destination,
         request: &SaleRequest,
         remaining_s: u32,
+        is_carrier: bool,
     ) -> Option<Item> {
         let (ledger, terms) = (context.ledger, &request.terms);
         let id = terms.compute_sale_id(ledger.group());
@@ -155,8 +159,8 @@ impl Till {
             self.shares.request_answer(Subject::Sale(id), Some(terms.clone()), customer);
             return None;
         }
-        if let Some(PendingSale { event: Some(_), customer: known, .. }) = self.pending.get_mut(&id) {
-            *known = Some(customer);
+        if let Some(pending) = self.pending.get_mut(&id).filter(|sale| sale.is_held || sale.event.is_some()) {
+            pending.customer = Some(customer);
             return None;
         }
         // An event makes the purchase apply whenever a quorum orders it. So only a customer that has just heard a quorum
@@ -168,22 +172,25 @@ impl Till {
         if !is_timely || self.pending.len() >= MAX_PENDING_COUNT || !ledger.has_effect(&item) {
             return None;
         }
-        self.pending.entry(id).or_insert(PendingSale { seen_at: context.now, event: None, customer: Some(customer) });
+        let pending = PendingSale { seen_at: context.now, is_held: is_carrier, event: None, customer: Some(customer) };
+        self.pending.insert(id, pending);
         Some(item)
     }
 
-    /// Returns false if `subject` is a sale that this voter has never seen.
-    fn handle_poll(&mut self, ledger: &Ledger, customer: Destination, subject: Subject) -> bool {
+    /// Returns the hint of `subject` if it is a sale that this voter has never seen.
+    fn handle_poll(&mut self, ledger: &Ledger, customer: Destination, subject: Subject) -> Option<SaleHint> {
         if let Subject::Sale(id) = subject
             && ledger.sales().find_request(&id).is_none()
         {
-            return self.pending.get_mut(&id).map(|pending| pending.customer = Some(customer)).is_some();
+            let Some(pending) = self.pending.get_mut(&id) else { return Some(id.into()) };
+            pending.customer = Some(customer);
+            return None;
         }
         self.shares.request_answer(subject, None, customer);
-        true
+        None
     }
 
-    fn build_open(&self, context: &Context, round: u8, voter_index: u8) -> Option<Open> {
+    fn build_open(&self, context: &Context, round: u8, voter_index: u8, unknown_sales: Vec<SaleHint>) -> Option<Open> {
         let voter_count = context.ledger.roster().voters.len();
         let longest_wait = self.pending.values().map(|sale| context.now - sale.seen_at).max().unwrap_or_default();
         let service = match context.ledger.is_dissolved() {
@@ -201,6 +208,7 @@ impl Till {
             service,
             clock_s: context.clock_s?,
             expected_wait_ms: expected_wait.min(OVERLOAD_DELAY).as_millis() as u16,
+            unknown_sales,
         })
     }
 
@@ -213,7 +221,7 @@ impl Till {
                 && self.pending.len() < MAX_PENDING_COUNT
                 && ledger.has_effect(item)
             {
-                let new = PendingSale { seen_at: now, event: None, customer: None };
+                let new = PendingSale { seen_at: now, is_held: false, event: None, customer: None };
                 self.pending.entry(request.terms.compute_sale_id(ledger.group())).or_insert(new).event =
                     Some(event.id());
                 items.push(item);

@@ -41,6 +41,7 @@ const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_CONTENDER_COUNT: f64 = 8.0;
 /// Customers back off once the channel exceeds its target, and their retries end only when the stalls have ordered.
 const MAX_CUSTOMER_FRACTION: f64 = 0.75;
+const CUSTOMER_TIMEOUT: Duration = Duration::from_secs(5);
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Turns repay what the other classes have borrowed this slowly.
 const SLOW_TIME_CONSTANT_S: f64 = 20.0;
@@ -62,7 +63,10 @@ pub(super) struct LoadMeter {
     pub foreign: RateMeter,
     /// The part of that between stalls and their customers, which no scheduler grants.
     pub customers: RateMeter,
-    /// The fraction of the target that it takes.
+    /// The part of that which is this stall's, and its recent senders.
+    pub own_customers: RateMeter,
+    pub customer_peers: PeerTable<()>,
+    /// The fraction of the target that customers take.
     customer_fraction: f64,
     pub other_groups: OtherGroups,
     /// The fraction of the remainder that belongs to them.
@@ -89,7 +93,7 @@ impl LoadMeter {
         let elapsed_s = elapsed.as_secs_f64();
         self.message_senders
             .remove_unused_since(now.saturating_sub(CONTENTION_WINDOW.mul_f64(BURST_TARGET / shares.service.total)));
-        for meter in self.meters.iter_mut().chain([&mut self.foreign, &mut self.customers]) {
+        for meter in self.meters.iter_mut().chain([&mut self.foreign, &mut self.customers, &mut self.own_customers]) {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
         let decay = (-elapsed_s / SLOW_TIME_CONSTANT_S).exp();
@@ -100,7 +104,11 @@ impl LoadMeter {
         let others = self.compute_control_utilization(model) + backfill;
         let borrowed = (others - unused).clamp(0.0, others.min(shares.service.guaranteed));
         self.borrowed_utilization = borrowed + (self.borrowed_utilization - borrowed) * decay;
-        let customer_load = model.compute_airtime_s(self.customers.get_rate());
+        self.customer_peers.remove_unused_since(now.saturating_sub(CUSTOMER_TIMEOUT));
+        // Ordering takes about as much airtime as the requests, and turns that yielded to them would only cause retries.
+        // So a stall's own customers use the reserve for bursts.
+        let reserve = model.compute_airtime_s(self.own_customers.get_rate()).min(BURST_TARGET - SHARED_TARGET);
+        let customer_load = (model.compute_airtime_s(self.customers.get_rate()) - reserve).max(0.0);
         self.customer_fraction = (customer_load / get_target(topology)).min(MAX_CUSTOMER_FRACTION);
         let airtime_s = elapsed_s * get_target(topology) * (1.0 - self.customer_fraction);
         let fraction = self.other_groups.divide_airtime(now, airtime_s, topology.neighbor_count + 1);

@@ -66,6 +66,8 @@ const MIN_RELATIVE_TRAIN_DELIVERY: f64 = 0.7;
 /// It counts nevertheless, with this relative error, if it is this many times slower than the estimate.
 const LOSSY_TRAIN_ERROR: f64 = 0.35;
 const MIN_REFUTING_FACTOR: f64 = 2.0;
+/// Among a crowd's frames a train measures mostly the correction for cross traffic. Its estimate was up to 80% too high.
+const MAX_PROBING_CUSTOMER_COUNT: usize = 8;
 /// A neighbor's reports and trains keep an estimate below its initial value for only this long after its last datagram.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The mean number of turns before a train that is due by time, so that two voters rarely send one at once.
@@ -337,6 +339,19 @@ impl ChannelEstimator {
         }
     }
 
+    /// Notes that a datagram of [`Self::record_foreign`] is between this stall and its customers. `source` is `None` for this node.
+    pub fn record_own_customer(&mut self, now: Instant, source: Option<PeerId>, datagram_bytes: usize) {
+        let traffic = Traffic::from_datagram(datagram_bytes) * self.shares.service.turns_per_heard;
+        self.load.own_customers.record_traffic(traffic);
+        if let Some(peer) = source.filter(|&peer| self.neighbors.get(peer).is_none()) {
+            self.load.customer_peers.get_or_insert(now, peer);
+        }
+    }
+
+    pub fn count_customers(&self) -> usize {
+        self.load.customer_peers.len()
+    }
+
     /// Returns the class whose meter counts `class`, which decides whether turns repay its airtime.
     fn get_metered_class(&self, class: TrafficClass) -> TrafficClass {
         match (self.medium, class) {
@@ -458,6 +473,9 @@ impl ChannelEstimator {
         class: TrafficClass,
         max_datagram_bytes: usize,
     ) -> Option<TrainPlan> {
+        if self.count_customers() > MAX_PROBING_CUSTOMER_COUNT {
+            return None;
+        }
         let may_overlap = self.medium == Medium::SharedUnicast
             && (self.pooled_sample_count > 0 || class != TrafficClass::Turn)
             || self.trains.values().any(Option::is_some);

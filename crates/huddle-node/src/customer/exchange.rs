@@ -69,7 +69,8 @@ impl Exchange {
             seed: context.environment.generate_seed(),
             verifier: context.environment.get_verifier(),
         };
-        let visit = Visit::new(config).map_err(|error| EngineError::InvalidInvite(error.to_string()))?;
+        let mut visit = Visit::new(config).map_err(|error| EngineError::InvalidInvite(error.to_string()))?;
+        context.transport.get_bitrate_bps().into_iter().for_each(|bitrate_bps| visit.set_bitrate(bitrate_bps));
         let (ids, outputs, refresh, refreshed_at, commit_retry_at, lapse_at) = Default::default();
         let mut exchange = Self {
             group_id,
