@@ -110,9 +110,14 @@ impl History {
         self.entries.range((group, 0)..(group + 1, 0)).map(|(_, entry)| entry)
     }
 
-    /// Iterates over the applied payments and refunds that carry the reference of `submission`, with their groups.
+    /// Iterates over the applied payments, refunds and expenses that carry the reference of `submission`, with their groups.
     pub fn iter_executions(&self, submission: &Submission) -> impl Iterator<Item = (GroupIndex, &EntryView)> {
-        self.iter_applied_transfers().filter(|(_, entry)| entry.reference == submission.id.as_str())
+        let entries = self.entries.iter().map(|(&(group, _), entry)| (group, entry));
+        entries.filter(|(_, entry)| {
+            matches!(entry.kind, EntryKind::Transfer | EntryKind::Request)
+                && entry.result == EntryResult::Applied
+                && entry.reference == submission.id.as_str()
+        })
     }
 
     pub fn iter_applied_transfers(&self) -> impl Iterator<Item = (GroupIndex, &EntryView)> {

@@ -1,5 +1,6 @@
 //! What honest users do.
 
+mod kitties;
 pub mod late_sales;
 pub mod membership;
 mod payments;
@@ -29,6 +30,10 @@ pub const ACTIONS: &[WeightedStep] = &[
     (3, stalls::open_stall),
     (2, stalls::reopen_stall),
     (4, stalls::save_statement),
+    (8, kitties::split_expense),
+    (4, kitties::answer_expense),
+    (4, kitties::read_debts),
+    (4, kitties::continue_kitty),
 ];
 
 /// What a user does next after it has lost a store. Random steps would seldom reach these sequences.

@@ -2,6 +2,7 @@
 
 pub mod accusations;
 pub mod convergence;
+pub mod debts;
 mod executions;
 pub mod finality;
 pub mod last_copy;
@@ -19,6 +20,7 @@ use crate::world::World;
 pub fn check_final_state(world: &mut World) {
     late_sales::wait_for_refunds(world);
     convergence::count_outcomes(world);
+    debts::check_healed_views(world);
     membership::check_intents(world);
     silence::check_idle_customers(world);
     crate::healing::close_stalls(world);
