@@ -72,11 +72,16 @@ impl Engine {
 
     /// Plans to announce each voter's last unordered event, because a checkpoint is about to replace the ledger.
     pub(super) fn save_skipped_tips(&mut self) {
+        // An incomplete event can be from the other side of a fork, so it does not stand for the events before it.
+        let complete_ids = BTreeSet::from_iter(self.consensus.iter_complete_events().map(|event| event.id()));
         for voter in self.ledger.roster().voters.iter().map(|voter| voter.id) {
-            let last = self.evidence.headers.history.find_last_header(EventId { voter, sequence: Sequence::MAX });
-            let tip =
-                last.map(|(signed, _)| signed.header.id).filter(|id| id.sequence > self.get_ordered_sequence(voter));
-            self.evidence.headers.skipped_tips.extend(tip);
+            let ordered_id = EventId { voter, sequence: self.get_ordered_sequence(voter) };
+            let end_id = EventId { voter, sequence: Sequence::MAX };
+            let last_id = self.evidence.headers.history.find_last_header(end_id).map(|(signed, _)| signed.header.id);
+            if let Some(last_id) = last_id.filter(|&id| id > ordered_id) {
+                let last_complete_id = complete_ids.range(ordered_id..=last_id).next_back();
+                self.evidence.headers.skipped_tips.extend([last_id].iter().chain(last_complete_id));
+            }
         }
         let headers = &mut self.evidence.headers;
         (headers.sent_count, headers.announce_at) = (0, None);
