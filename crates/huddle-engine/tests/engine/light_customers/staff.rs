@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use huddle_engine::{AccountLabel, EntryView, PageQuery, Phase, Request};
 use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
-use huddle_types::{DirectVerifier, SaleResult};
+use huddle_types::{BearerTicket, Currency, DirectVerifier, Hash, KeySeed, PurchaseTag, SaleRequest, SaleResult};
 
-use super::{Output, Stall, issue_ticket};
+use super::{Output, Stall, get_operator_key, issue_ticket};
 
 impl Stall {
     fn list_sales(&self, index: usize) -> Vec<EntryView> {
@@ -98,6 +98,29 @@ fn voter_that_skips_sales_with_a_checkpoint_refuses_their_offsets_and_completes_
     assert!(matches!(result, SaleResult::Rejected { reason: huddle_types::Rejection::DrawOverlap, .. }), "{result:?}");
     let (statement, missing_count) = stall.export_statement(3);
     assert_eq!((statement.list_proven_sales().len(), missing_count), (120, 0));
+}
+
+/// Serves the new customers in `indices`, and returns the bytes that all devices have sent and the till has written.
+fn measure_purchases(stall: &mut Stall, indices: std::ops::Range<u64>) -> [u64; 2] {
+    let get_written_bytes = |stall: &Stall| stall.network.devices[0].disk.store.get_written_bytes();
+    let (start_bytes, group) = (get_written_bytes(stall), stall.code.genesis.compute_group_id());
+    stall.sent.clear();
+    for index in indices {
+        let seed = KeySeed(Hash::compute("ticket", &index).0);
+        let ticket = BearerTicket::issue(Currency::default(), 5000, seed, &get_operator_key());
+        let mut terms = stall.sign_request(&ticket, 0, 0, 450).terms;
+        terms.tag = PurchaseTag(index.to_le_bytes());
+        stall.submit_request(&SaleRequest::sign(&group, terms, [(&seed.to_secret_key(), ticket.ticket.to_source().1)]));
+        assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+    }
+    [stall.sent.iter().map(|(_, transmit)| transmit.payload.len() as u64).sum(), get_written_bytes(stall) - start_bytes]
+}
+
+#[test]
+fn bytes_of_a_purchase_do_not_grow_with_the_earlier_customers() {
+    let mut stall = Stall::open(1);
+    let [first, _, last] = [0..1000, 1000..3000, 3000..4000].map(|indices| measure_purchases(&mut stall, indices));
+    assert!(first.iter().zip(last).all(|(first, last)| 10 * last <= 11 * first), "{first:?} grew to {last:?}");
 }
 
 #[test]
