@@ -63,12 +63,23 @@ Only the chosen options were built, so the figures of the others are arithmetic 
 [The ledger's page](../docs/protocol/ledger.md#sale-requests) has the table: a purchase executes in 142, 154 and 153 µs after 1, 10,000 and 100,000 customers, nearly all of it in two signatures.
 A first request has 182 bytes, a later one 116, and a share with one result 95.
 
+Whole engines on a lossless simulated link, with a new customer for each purchase, gave these means in one run each. The CPU time includes the customer and the test's harness.
+
+| Tills | Customers | Datagram bytes | Bytes that the till writes | CPU time |
+| --- | --- | --- | --- | --- |
+| 1 | 1 to 1,000 | 466 | 5,640 | 1.9 ms |
+| 1 | 9,001 to 10,000 | 469 | 5,845 | 2.2 ms |
+| 4 | 1 to 1,000 | 2,138 | 17,317 | 8.4 ms |
+| 4 | 9,001 to 10,000 | 2,068 | 17,691 | 8.5 ms |
+
 What the index costs elsewhere:
 
-- A start rebuilds it in memory: 27 ms at 10,000 entries and 0.7 s at 100,000.
+- It takes 353 bytes of memory per sale, so a stall that reaches the limit needs 180 MB.
+- A start rebuilds it: 27 ms at 10,000 entries and 0.7 s at 100,000.
 - Installing a checkpoint takes one more query per 512 missed entries, during which the sync pauses. A server's choice between a checkpoint and the journal does not count those bytes.
-- A statement grows by 304 bytes per sale, and takes 150 µs per sale to verify on one core. A receipt that staff export holds the whole index, and so does the evidence of a member that pays through an account.
-- Such a member also fetches the whole index when it joins.
+- A statement grows by 304 bytes per sale, and takes 150 µs per sale to verify on one core. A receipt that staff export holds the whole index, and so does the ticket evidence of an account.
+- Settling 110,000 verified sales takes 2.7 s on one core, with or without 10,000 receipts.
+- A member that pays through an account also fetches the whole index when it joins.
 
 Two paths would have been linear by accident: each wake built a statement, and each installed checkpoint stored one. Both now omit the index.
 
@@ -79,6 +90,12 @@ It still carries the block of its own replaced ticket. `--ticket-holders-vote` k
 
 **A sole till's confirmed sale has two copies, the till and the customer's receipt.** Before, any recent customer's file held all sales. A vendor with one device that loses it is paid only for the receipts
 that customers hand in, or up to its last collected statement. A customer who hands in nothing gets that value back as a leftover. The till shows that it has no second copy, and this is not solved.
+
+## What is left of the old path
+
+None of it is deleted. `--with-ledger` codes still make customers into accounts, and `--ticket-holders-vote` and staff pay from tickets through `Purchase` entries. Only the first needs
+a customer's engine and group store (`engine/customer.rs`), its queries for ticket evidence (`huddle-catchup`'s `client/tickets.rs`) and the early archiving of customers. The other two also need
+the clock queries, abridged purchases and zero purchases that release value. Archives need the ledger's rules for all of them. Removing `--with-ledger` should wait for a sole till's second copy.
 
 ## Review
 
