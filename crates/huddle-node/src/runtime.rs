@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use huddle_engine::Engine;
 use huddle_types::{DirectVerifier, Instant, TimestampMs, Verifier};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -18,10 +19,8 @@ use crate::timer::{Timer, allow_timer_slack};
 use crate::transport::{NextRead, ReceivedFrame};
 use crate::worker::ThreadWorker;
 
-/// While frames arrive densely, the receive thread polls for them at this interval and at each timer, and runs the
-/// timers itself. That delays a final entry by at most this much (`journal/phone-cost.md`).
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Each frame extends the polling by this much, so polling starts where it saves wake-ups.
+/// While frames arrive densely, the receive thread polls for them after [`Engine::get_receive_delay`] and at each timer, and
+/// runs the timers itself. Each frame extends the polling by this much, so it starts where it saves wake-ups.
 const POLL_TIME_PER_FRAME: Duration = Duration::from_millis(15);
 /// Polling ends at most this long after the last frame.
 const MAX_POLL_TIME: Duration = Duration::from_millis(60);
@@ -158,8 +157,8 @@ fn receive_frames(device: &Arc<Device>, SystemEnvironment { clock, timer }: &Sys
         }
         let now = clock.read_monotonic();
         poll_until = (poll_until.max(now) + POLL_TIME_PER_FRAME * frames.len() as u32).min(now + MAX_POLL_TIME);
-        next_read = if poll_until > now + POLL_INTERVAL {
-            timer.wait_for_poll(clock, now + POLL_INTERVAL);
+        next_read = if poll_until > now + Engine::MIN_RECEIVE_DELAY {
+            timer.wait_for_poll(clock, now + compute_receive_delay(device));
             NextRead::Immediate
         } else {
             timer.stop_polling();
@@ -167,6 +166,14 @@ fn receive_frames(device: &Arc<Device>, SystemEnvironment { clock, timer }: &Sys
         };
         next_read
     });
+}
+
+/// Returns the shortest [`Engine::get_receive_delay`] among the groups that receive.
+fn compute_receive_delay(device: &Device) -> Duration {
+    let get_delay =
+        |group: &Group| group.read(|engine, _| Ok(engine.is_radio_on().then(|| engine.get_receive_delay())));
+    let groups = device.list_responsive_groups();
+    groups.iter().filter_map(|group| get_delay(group).ok()?).min().unwrap_or(Engine::MIN_RECEIVE_DELAY)
 }
 
 fn run_timers(device: &Arc<Device>, SystemEnvironment { clock, timer }: &SystemEnvironment) {

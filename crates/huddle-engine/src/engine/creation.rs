@@ -60,6 +60,11 @@ impl Creator {
 }
 
 impl Engine {
+    /// The least result of [`Self::get_receive_delay`].
+    pub const MIN_RECEIVE_DELAY: Duration = Duration::from_millis(20);
+    /// Its greatest result, which also delays the answer to a pull (`journal/node-cost.md`).
+    pub const MAX_RECEIVE_DELAY: Duration = Duration::from_millis(60);
+
     /// Creates an event if the creation rule asks for one and gossip gives this voter its turn.
     pub(super) fn take_turn(&mut self) -> StoreResult<()> {
         if self.call_hook(|hook, context| hook.should_force_event(context.now)) == Some(true)
@@ -94,6 +99,17 @@ impl Engine {
             Some(voter) if self.gossip.is_turn_due(self.now) => self.create_event(voter),
             _ => Ok(()),
         }
+    }
+
+    /// Returns how long received datagrams may wait to be processed in one batch, unless [`Self::poll_timeout`] is sooner.
+    ///
+    /// A voter that takes turns needs the others' events only at its next one, which is a timer, and for its own results.
+    pub fn get_receive_delay(&self) -> Duration {
+        let awaits_only_turn = self.creator.is_active
+            && self.is_current()
+            && self.creator.voter.is_some_and(|voter| !self.consensus.is_payload_nearly_ordered(voter));
+        let delay = if awaits_only_turn { self.gossip.get_period() / 3 } else { Duration::ZERO };
+        delay.clamp(Self::MIN_RECEIVE_DELAY, Self::MAX_RECEIVE_DELAY)
     }
 
     /// Returns whether the events that this node holds require another event of `voter`.
