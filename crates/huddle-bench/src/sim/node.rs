@@ -166,7 +166,9 @@ impl Node {
             Some(Input::Datagram(source, datagram)) => {
                 self.receive_datagram(source, datagram);
                 if !self.environment.poll_interval.is_zero() && self.timeout.is_some() {
-                    self.timeout = self.timeout.min(Some(now + self.environment.poll_interval));
+                    let delay =
+                        self.process.as_ref().map_or(Duration::MAX, |process| process.engine.get_receive_delay());
+                    self.timeout = self.timeout.min(Some(now + self.environment.poll_interval.min(delay)));
                     return;
                 }
             }
