@@ -11,12 +11,17 @@ use itertools::{EitherOrBoth, Itertools};
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_bytes::ByteBuf;
 
 use crate::container::{Container, sync_disk};
 use crate::layout::{EXTENTS_OFFSET, MappedDisk, WAL_OFFSET, rewrite_range};
 use crate::wal::{Cursor, MAX_PAYLOAD_BYTES, Record};
 use crate::{Commit, Direction, Key, Result, StoreError, Table};
 
+/// A row whose value has this many bytes, besides their count, fills one 4 KiB page.
+pub const PAGE_ROW_BYTES: usize = 4064;
+/// In the write-ahead log, this precedes the table's name in a write that extends a row.
+const APPEND_PREFIX: char = '+';
 /// Holds the upper levels of every tree. The operating system caches the remainder.
 const CACHE_BYTES: usize = 512 * 1024;
 /// The first record of the write-ahead log that redb does not hold.
@@ -138,7 +143,14 @@ impl Database {
             let mut input = &payload[..];
             while !input.is_empty() {
                 let (name, key, value): LoggedWrite = codec::decode_prefix(&mut input)?;
-                self.write_row(name, key.to_vec(), value.map(|value| &value[..]));
+                match (name.strip_prefix(APPEND_PREFIX), value) {
+                    (Some(name), Some(suffix)) => {
+                        let row: ByteBuf = self.read_value(name, key)?.unwrap_or_default();
+                        let row = ByteBuf::from([&row[..], &suffix[..]].concat());
+                        self.buffer_write(name, key.to_vec(), Some(&codec::encode(&row)));
+                    }
+                    _ => self.buffer_write(name, key.to_vec(), value.map(|value| &value[..])),
+                }
             }
         }
         self.new_writes = Some(Vec::new());
@@ -157,12 +169,15 @@ impl Database {
     }
 
     pub fn get_row<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Result<Option<V>> {
-        let key = key.to_bytes();
-        if let Some(value) = self.buffer.get(table.name).and_then(|writes| writes.get(&key)) {
+        self.read_value(table.name, &key.to_bytes())
+    }
+
+    fn read_value<V: DeserializeOwned>(&self, name: &str, key: &[u8]) -> Result<Option<V>> {
+        if let Some(value) = self.buffer.get(name).and_then(|writes| writes.get(key)) {
             return value.as_deref().map(decode_value).transpose();
         }
-        let Some(table) = self.open_table(table.name)? else { return Ok(None) };
-        table.get(&key[..]).map_err(redb::Error::from)?.map(|value| decode_value(value.value())).transpose()
+        let Some(table) = self.open_table(name)? else { return Ok(None) };
+        table.get(key).map_err(redb::Error::from)?.map(|value| decode_value(value.value())).transpose()
     }
 
     pub fn scan_rows<'a, K: Key, V: DeserializeOwned, R: RangeBounds<K>>(
@@ -218,12 +233,27 @@ impl Database {
         self.write_row(table.name, key.to_bytes(), None);
     }
 
+    /// Sets the row `key` to `value`, of which it holds the first `held_bytes`. The write-ahead log gets only the remainder.
+    pub fn extend_row<K: Key>(&mut self, table: &Table<K, ByteBuf>, key: &K, value: &[u8], held_bytes: usize) {
+        let key = key.to_bytes();
+        self.log_write(&format!("{APPEND_PREFIX}{}", table.name), &key, Some(&value[held_bytes..]));
+        self.buffer_write(table.name, key, Some(&codec::encode(serde_bytes::Bytes::new(value))));
+    }
+
     fn write_row(&mut self, name: &str, key: Vec<u8>, value: Option<&[u8]>) {
+        self.log_write(name, &key, value);
+        self.buffer_write(name, key, value);
+    }
+
+    fn log_write(&mut self, name: &str, key: &[u8], value: Option<&[u8]>) {
         if let Some(new_writes) = &mut self.new_writes {
-            let write: LoggedWrite = (name, serde_bytes::Bytes::new(&key), value.map(serde_bytes::Bytes::new));
-            new_writes.extend(codec::encode(&write));
+            let write: LoggedWrite = (name, serde_bytes::Bytes::new(key), value.map(serde_bytes::Bytes::new));
+            codec::append_encoding(new_writes, &write);
         }
         self.new_writes.take_if(|new_writes| new_writes.len() > MAX_PAYLOAD_BYTES);
+    }
+
+    fn buffer_write(&mut self, name: &str, key: Vec<u8>, value: Option<&[u8]>) {
         self.buffer.entry(name.to_owned()).or_default().insert(key, value.map(Arc::from));
     }
 

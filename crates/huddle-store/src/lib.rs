@@ -29,6 +29,7 @@ mod wal;
 pub use checkpoint::{CertifiedState, CheckpointState};
 pub use commit::Commit;
 pub use counter::{CounterOrder, MAX_COUNTER_BYTES};
+pub use database::PAGE_ROW_BYTES;
 pub use epochs::EpochRun;
 pub use error::{Result, StoreError};
 pub use journal::JournalReader;

@@ -9,7 +9,7 @@ use huddle_types::{Event, EventCodec, EventId, Frontier, GroupId, VoterId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::database::Database;
+use crate::database::{Database, PAGE_ROW_BYTES};
 use crate::{Direction, Result, Store, Table};
 
 const ROWS: Table<u64, ByteBuf> = Table::new("store.journal");
@@ -17,8 +17,6 @@ const ROWS: Table<u64, ByteBuf> = Table::new("store.journal");
 const SEGMENTS: Table<u64, Option<Frontier>> = Table::new("store.journal_segments");
 const CUTOFF: Table<(), Cutoff> = Table::new("store.journal_cutoff");
 
-/// A row of this length fills one 4 KiB page.
-const ROW_BYTES: usize = 4064;
 /// A new segment spells out about 5 kB of hashes at 80 voters.
 const SEGMENT_BYTES: usize = 128 * 1024;
 
@@ -42,6 +40,8 @@ struct OpenSegment {
     codec: EventCodec,
     highest_sequences: Frontier,
     flushed_bytes: usize,
+    /// The content of the segment's last row, unless that is full.
+    partial_row: Vec<u8>,
     unflushed: Vec<u8>,
 }
 
@@ -67,9 +67,17 @@ impl Journal {
 
     pub fn flush_events(&mut self, database: &mut Database) {
         let Some(segment) = &mut self.open_segment else { return };
-        for bytes in segment.unflushed.chunks(ROW_BYTES) {
-            database.put_row(&ROWS, &self.next_row, &ByteBuf::from(bytes));
-            self.next_row += 1;
+        let mut remainder = &segment.unflushed[..];
+        while !remainder.is_empty() {
+            let held_bytes = segment.partial_row.len();
+            let suffix;
+            (suffix, remainder) = remainder.split_at(remainder.len().min(PAGE_ROW_BYTES - held_bytes));
+            segment.partial_row.extend_from_slice(suffix);
+            self.next_row += u64::from(held_bytes == 0);
+            database.extend_row(&ROWS, &(self.next_row - 1), &segment.partial_row, held_bytes);
+            if segment.partial_row.len() == PAGE_ROW_BYTES {
+                segment.partial_row.clear();
+            }
         }
         segment.flushed_bytes += segment.unflushed.len();
         segment.unflushed.clear();

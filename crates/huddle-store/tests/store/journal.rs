@@ -27,6 +27,40 @@ fn committed_events_survive_restarts_in_order() {
     assert!(disk.get_written_bytes() < 250 * expected.len() as u64, "parents must not be stored as whole hashes");
 }
 
+/// Each commit extends the last row, which is in the write-ahead log, in redb, or partly in each.
+#[test]
+fn power_loss_or_a_full_disk_at_any_operation_retains_the_acknowledged_events() {
+    let group = create_group(1);
+    let events = Vec::from_iter(generate_events(*group.ledger.group(), 80).take(7 * 70));
+    for is_power_loss in [false, true] {
+        for operation_count in 0.. {
+            let disk = MemoryDisk::new();
+            let mut store = Replica::open(&group, FOUNDER, Store::open_memory(&disk).unwrap()).store;
+            store.commit().unwrap();
+            if is_power_loss {
+                disk.schedule_power_loss(operation_count)
+            } else {
+                disk.schedule_failure(operation_count)
+            }
+            let (mut acknowledged_count, mut has_failed) = (0, false);
+            for (index, chunk) in events.chunks(7).enumerate() {
+                chunk.iter().for_each(|event| store.append_event(event));
+                match store.commit() {
+                    Ok(()) => acknowledged_count = 7 * (index + 1),
+                    Err(_) => has_failed = true,
+                }
+            }
+            disk.cancel_failure();
+            disk.cut_power();
+            let actual = read_events(&Store::open_memory(&disk).unwrap());
+            assert!(actual == events[..acknowledged_count], "operation {operation_count}");
+            if !has_failed && operation_count > 3 * 70 {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn journal_holds_exactly_the_events_after_the_certified_checkpoint() {
     let (mut group, disk) = (create_group(6), MemoryDisk::new());

@@ -5,12 +5,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use huddle_store::{Direction, Result, Store, Table};
-use huddle_types::{EventId, Frontier, PublicKey, SignedHeader, VoterId};
-use serde::{Deserialize, Serialize};
+use huddle_store::{Direction, PAGE_ROW_BYTES, Result, Store, Table};
+use huddle_types::{EventId, Frontier, PublicKey, SignedHeader, VoterId, codec};
 
 /// By [`Batch::serial`].
-const BATCHES: Table<u64, Batch> = Table::new("engine.header_batches");
+const BATCHES: Table<u64, BatchRow> = Table::new("engine.header_batches");
+/// The headers of each batch in the order of their arrival, by [`Batch::get_row_key`]. A row is written once.
+const HEADER_ROWS: Table<u64, Vec<SignedHeader>> = Table::new("engine.header_rows");
 const HEADERS_PER_VOTER: usize = 32;
 const MAX_BATCH_LENGTH: usize = 1024;
 /// An earlier batch is kept only if it is pinned.
@@ -19,15 +20,23 @@ const MAX_BATCH_COUNT: usize = 24;
 /// This many batches are pinned on each side of a loss of contact.
 const PIN_RADIUS: u64 = 2;
 
-#[derive(Default, Serialize, Deserialize)]
+/// The serial, the end of the pin and the keys of a [`Batch`], and the headers that a release before 0.6 stored with it.
+type BatchRow = (u64, u64, BTreeMap<VoterId, PublicKey>, Vec<SignedHeader>);
+
+#[derive(Default)]
 struct Batch {
     serial: u64,
     /// The batches from this one up to this serial, exclusive, are pinned.
     pin_end: u64,
     keys: BTreeMap<VoterId, PublicKey>,
-    /// Sorted by id.
+    /// In the order of their arrival.
     headers: Vec<SignedHeader>,
-    #[serde(skip)]
+    /// The indices of `headers`, sorted by id.
+    sorted_indices: Vec<u16>,
+    /// How many of `headers` are in [`HEADER_ROWS`], and in how many rows.
+    saved_count: usize,
+    row_count: u64,
+    /// Whether its row in [`BATCHES`] is outdated.
     is_dirty: bool,
 }
 
@@ -47,7 +56,8 @@ fn raise_sequence(last_sequences: &mut Frontier, id: EventId) {
 impl HeaderHistory {
     pub fn load(store: &Store) -> Result<Self> {
         let rows = store.read_rows(&BATCHES, .., Direction::Ascending, usize::MAX)?;
-        let mut history = Self { batches: rows.into_iter().map(|(_, batch)| batch).collect(), ..Self::default() };
+        let batches = rows.into_iter().map(|(_, row)| Batch::load(store, row)).collect::<Result<_>>()?;
+        let mut history = Self { batches, ..Self::default() };
         for signed in history.batches.iter().flat_map(|batch| &batch.headers) {
             raise_sequence(&mut history.last_sequences, signed.header.id);
         }
@@ -62,19 +72,17 @@ impl HeaderHistory {
             let is_retained = batch.is_retained(next_serial);
             if !is_retained || excess_count > 0 {
                 excess_count -= usize::from(is_retained);
-                store.delete_row(&BATCHES, &batch.serial);
+                batch.delete_rows(store);
                 continue;
             }
-            if std::mem::take(&mut batch.is_dirty) {
-                store.put_row(&BATCHES, &batch.serial, &batch);
-            }
+            batch.save_changes(store);
             self.batches.push_back(batch);
         }
         self.last_sequences.retain(|voter, _| self.batches.iter().any(|batch| batch.keys.contains_key(voter)));
     }
 
     pub fn delete_batches(&mut self, store: &mut Store) {
-        self.batches.drain(..).for_each(|batch| store.delete_row(&BATCHES, &batch.serial));
+        self.batches.drain(..).for_each(|batch| batch.delete_rows(store));
     }
 
     /// Returns the header with `id`, and its voter's key. For a new event this searches no batch.
@@ -85,10 +93,7 @@ impl HeaderHistory {
 
     /// Returns the last header of `id.voter` up to `id.sequence`, and that voter's key.
     pub fn find_last_header(&self, id: EventId) -> Option<(SignedHeader, PublicKey)> {
-        let candidates = self.batches.iter().filter_map(|batch| {
-            let end = batch.headers.partition_point(|signed| signed.header.id <= id);
-            Some((batch.headers[..end].last().filter(|signed| signed.header.id.voter == id.voter)?, batch))
-        });
+        let candidates = self.batches.iter().filter_map(|batch| Some((batch.find_last_header(id)?, batch)));
         candidates.max_by_key(|(signed, _)| signed.header.id).map(|(signed, batch)| (*signed, batch.keys[&id.voter]))
     }
 
@@ -99,10 +104,8 @@ impl HeaderHistory {
             self.start_batch();
         }
         let batch = self.batches.back_mut().expect("a batch was started");
-        let index = batch.headers.partition_point(|other| other.header.id < signed.header.id);
-        batch.headers.insert(index, signed);
-        batch.keys.insert(signed.header.id.voter, key);
-        batch.is_dirty = true;
+        batch.insert_header(signed);
+        batch.is_dirty |= batch.keys.insert(signed.header.id.voter, key).is_none();
         raise_sequence(&mut self.last_sequences, signed.header.id);
     }
 
@@ -119,7 +122,7 @@ impl HeaderHistory {
             self.pin_batches_around(last.serial);
         }
         let pin_end = self.batches.back().map_or(0, |last| last.pin_end);
-        self.batches.push_back(Batch { serial: self.get_next_serial(), pin_end, ..Batch::default() });
+        self.batches.push_back(Batch { serial: self.get_next_serial(), pin_end, is_dirty: true, ..Batch::default() });
     }
 
     /// Pins the batches on both sides of the start of batch `serial`.
@@ -135,7 +138,112 @@ impl HeaderHistory {
 }
 
 impl Batch {
+    fn load(store: &Store, (serial, pin_end, keys, inline_headers): BatchRow) -> Result<Self> {
+        let mut batch = Self { serial, pin_end, keys, is_dirty: !inline_headers.is_empty(), ..Self::default() };
+        let row_keys = batch.get_row_key(0)..batch.get_row_key(MAX_BATCH_LENGTH as u64);
+        for (_, headers) in store.read_rows(&HEADER_ROWS, row_keys, Direction::Ascending, usize::MAX)? {
+            headers.into_iter().for_each(|signed| batch.insert_header(signed));
+            batch.row_count += 1;
+        }
+        batch.saved_count = batch.headers.len();
+        inline_headers.into_iter().for_each(|signed| batch.insert_header(signed));
+        Ok(batch)
+    }
+
+    fn get_row_key(&self, row_index: u64) -> u64 {
+        self.serial * MAX_BATCH_LENGTH as u64 + row_index
+    }
+
+    fn save_changes(&mut self, store: &mut Store) {
+        if std::mem::take(&mut self.is_dirty) {
+            store.put_row(&BATCHES, &self.serial, &(self.serial, self.pin_end, self.keys.clone(), Vec::new()));
+        }
+        while self.saved_count < self.headers.len() {
+            let mut byte_count = 0;
+            let row = Vec::from_iter(self.headers[self.saved_count..].iter().copied().take_while(|signed| {
+                byte_count += codec::get_encoded_size(signed);
+                byte_count <= PAGE_ROW_BYTES
+            }));
+            store.put_row(&HEADER_ROWS, &self.get_row_key(self.row_count), &row);
+            (self.saved_count, self.row_count) = (self.saved_count + row.len(), self.row_count + 1);
+        }
+    }
+
+    fn delete_rows(&self, store: &mut Store) {
+        store.delete_row(&BATCHES, &self.serial);
+        (0..self.row_count).for_each(|index| store.delete_row(&HEADER_ROWS, &self.get_row_key(index)));
+    }
+
+    fn count_headers_up_to(&self, id: EventId) -> usize {
+        self.sorted_indices.partition_point(|&index| self.headers[usize::from(index)].header.id <= id)
+    }
+
+    fn find_last_header(&self, id: EventId) -> Option<&SignedHeader> {
+        let index = *self.sorted_indices[..self.count_headers_up_to(id)].last()?;
+        Some(&self.headers[usize::from(index)]).filter(|signed| signed.header.id.voter == id.voter)
+    }
+
+    fn insert_header(&mut self, signed: SignedHeader) {
+        self.sorted_indices.insert(self.count_headers_up_to(signed.header.id), self.headers.len() as u16);
+        self.headers.push(signed);
+    }
+
     fn is_retained(&self, next_serial: u64) -> bool {
         self.serial < self.pin_end || self.serial + RECENT_BATCH_COUNT >= next_serial
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_store::MemoryDisk;
+    use huddle_types::{EventHeader, Hash, Signature};
+
+    use super::*;
+
+    const VOTER_COUNT: u32 = 80;
+    const KEY: PublicKey = PublicKey([1; 32]);
+
+    fn create_header(index: u32) -> SignedHeader {
+        let id = EventId { voter: VoterId(index % VOTER_COUNT), sequence: index / VOTER_COUNT + 1 };
+        let header = EventHeader { id, spent_total: None, body_hash: Hash::compute("test", &index) };
+        SignedHeader { header, signature: Signature([7; 64]) }
+    }
+
+    fn holds_header(history: &HeaderHistory, index: u32) -> bool {
+        history.find_header(create_header(index).header.id) == Some((create_header(index), KEY))
+    }
+
+    #[test]
+    fn headers_survive_power_losses_are_written_once_and_are_deleted_with_their_batch() {
+        let (disk, mut written_bytes) = (MemoryDisk::new(), 0);
+        for start in (0..30_000).step_by(2500) {
+            let mut store = Store::open_memory(&disk).unwrap();
+            let mut history = HeaderHistory::load(&store).unwrap();
+            assert!((start.max(7000) - 7000..start).all(|index| holds_header(&history, index)), "start {start}");
+            (start..start + 2500)
+                .for_each(|index| history.insert_header(create_header(index), KEY, VOTER_COUNT as usize));
+            history.save_changes(&mut store);
+            let initial_bytes = disk.get_written_bytes();
+            store.commit().unwrap();
+            written_bytes += disk.get_written_bytes() - initial_bytes;
+            let rows = store.read_rows(&HEADER_ROWS, .., Direction::Ascending, usize::MAX).unwrap();
+            assert!(
+                rows.iter().map(|(_, row)| row.len()).sum::<usize>() <= RECENT_BATCH_COUNT as usize * MAX_BATCH_LENGTH
+            );
+            disk.cut_power();
+        }
+        assert!(written_bytes < 30_000 * 150, "{written_bytes} bytes");
+    }
+
+    #[test]
+    fn batch_of_an_earlier_release_keeps_its_headers() {
+        let mut store = Store::open_memory(&MemoryDisk::new()).unwrap();
+        let keys = (0..VOTER_COUNT).map(|voter| (VoterId(voter), KEY)).collect();
+        store.put_row(&BATCHES, &3, &(3, 0, keys, (0..100).map(create_header).collect()));
+        for _ in 0..2 {
+            let mut history = HeaderHistory::load(&store).unwrap();
+            assert!((0..100).all(|index| holds_header(&history, index)) && history.batches[0].headers.len() == 100);
+            history.save_changes(&mut store);
+        }
     }
 }
