@@ -6,7 +6,6 @@ use anyhow::{Result, anyhow, bail, ensure};
 use encoding_rs::{UTF_8, WINDOWS_1252};
 
 use super::hidden_rows::RowFormat;
-use super::writer::{BYTE_ORDER_MARK, encode_sheet};
 
 /// With one column nothing shows the delimiter, and the first one keeps `12,50` in one cell.
 const DELIMITERS: [u8; 4] = *b";\t,|";
@@ -16,8 +15,6 @@ const HIDDEN_ROWS_CAUSE: &str =
     "a quoted cell contains further rows; close its double quote, or remove its line breaks";
 /// The letters that have the same byte in Windows-1250, -1252, -1254 and -1257, the Latin code pages of Europe.
 const INVARIANT_LETTERS: &str = "ÄÉÓÖÜßäéóöü";
-/// Its byte is "ė" in Windows-1257. Text with it may be copied by [`Sheet::encode_copy`], but not signed.
-pub const COPY_ONLY_LETTER: &str = "ë";
 
 /// The cells of one row, without surrounding whitespace.
 pub struct Row {
@@ -40,7 +37,7 @@ pub struct Sheet {
     pub header: Row,
     /// The rows below the header that are not empty.
     pub rows: Vec<Row>,
-    is_encoding_assumed: bool,
+    pub(super) is_encoding_assumed: bool,
 }
 
 /// Returns the rows of `text` that are not empty.
@@ -165,22 +162,6 @@ impl Sheet {
             }
         }
         Ok(())
-    }
-
-    /// Encodes a file with this sheet's cells, which have passed [`Self::check_encoding`], and otherwise only ASCII. It is
-    /// UTF-8, unless a letter depends on the assumed code page: then every character keeps the byte that it was read from.
-    pub fn encode_copy(
-        &self,
-        header: &[String],
-        rows: impl IntoIterator<Item: IntoIterator<Item = String>>,
-    ) -> Vec<u8> {
-        let bytes = encode_sheet(header, rows);
-        let text = String::from_utf8_lossy(&bytes[BYTE_ORDER_MARK.len()..]);
-        if !(self.is_encoding_assumed && text.contains(COPY_ONLY_LETTER)) {
-            return bytes;
-        }
-        eprintln!("note: the input is not UTF-8, so the output keeps its code page. For UTF-8, pass --encoding.");
-        WINDOWS_1252.encode(&text).0.into_owned()
     }
 
     /// Returns the index of the column `name`, which must not be repeated.

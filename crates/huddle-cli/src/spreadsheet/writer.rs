@@ -1,5 +1,11 @@
 //! Writes CSV in which users' text never runs as a formula.
 
+use encoding_rs::WINDOWS_1252;
+
+use super::Sheet;
+
+/// Its byte is "ė" in Windows-1257. Text with it may be copied by [`Sheet::encode_copy`], but not signed.
+pub const COPY_ONLY_LETTER: &str = "ë";
 /// Without it, Excel reads UTF-8 in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -45,6 +51,24 @@ pub fn encode_sheet(
     rows: impl IntoIterator<Item: IntoIterator<Item = String>>,
 ) -> Vec<u8> {
     [BYTE_ORDER_MARK, &encode_rows([header]), &encode_rows(rows)].concat()
+}
+
+impl Sheet {
+    /// Encodes a file with this sheet's cells, which have passed [`Self::check_encoding`], and otherwise only ASCII. It is
+    /// UTF-8, unless a letter depends on the assumed code page: then every character keeps the byte that it was read from.
+    pub fn encode_copy(
+        &self,
+        header: &[String],
+        rows: impl IntoIterator<Item: IntoIterator<Item = String>>,
+    ) -> Vec<u8> {
+        let bytes = encode_sheet(header, rows);
+        let text = String::from_utf8_lossy(&bytes[BYTE_ORDER_MARK.len()..]);
+        if !(self.is_encoding_assumed && text.contains(COPY_ONLY_LETTER)) {
+            return bytes;
+        }
+        eprintln!("note: the input is not UTF-8, so the output keeps its code page. For UTF-8, pass --encoding.");
+        WINDOWS_1252.encode(&text).0.into_owned()
+    }
 }
 
 #[cfg(test)]
