@@ -419,15 +419,10 @@ impl Consensus {
         self.dag.get_vertex(id).has_payload && !self.block.as_ref().is_some_and(|block| block.is_released(id))
     }
 
-    /// Returns whether an unordered payload of `creator` is halfway through the last phase of either commitment rule. This
-    /// is an estimate, which affects no order.
-    pub fn is_payload_nearly_ordered(&self, creator: VoterId) -> bool {
-        let (dag, scope) = (&self.dag, self.dag.scope());
-        let Some(voter) = scope.find_voter(creator) else { return false };
-        dag.iter_voter(voter).find(|&id| self.is_unordered_payload(id)).is_some_and(|id| {
-            2 * dag.get_vertex(id).observers.len() >= scope.quorum + scope.voter_count()
-                && (scope.voter_count() < PASSING_VOTER_COUNT || 2 * dag.count_certified_observers(id) >= scope.quorum)
-        })
+    /// Returns whether a quorum has seen an unordered payload of `creator`. That usually precedes its position by one phase.
+    pub fn has_certified_payload(&self, creator: VoterId) -> bool {
+        let mut events = self.dag.scope().find_voter(creator).into_iter().flat_map(|voter| self.dag.iter_voter(voter));
+        events.any(|id| self.is_unordered_payload(id) && self.dag.is_certified(id))
     }
 
     /// Returns whether so many other voters have seen a live event of `creator` that one of them is honest.

@@ -115,13 +115,6 @@ impl Dag {
         usize::from(self.get_vertex(id).observer_count) >= self.scope.quorum
     }
 
-    /// Counts the voters that have a certified event which sees `id` or a later event of its voter.
-    pub fn count_certified_observers(&self, id: VertexId) -> usize {
-        let find_last_certified = |voter| self.iter_voter(voter).rfind(|&observer| self.is_certified(observer));
-        let observers = (0..self.voters.len()).filter_map(find_last_certified);
-        observers.filter(|&observer| self.get_clock(observer)[id.voter] >= id.position).count()
-    }
-
     /// Iterates over the events of `voter` in insertion order.
     pub fn iter_voter(
         &self,

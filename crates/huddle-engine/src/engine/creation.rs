@@ -107,7 +107,7 @@ impl Engine {
     pub fn get_receive_delay(&self) -> Duration {
         let awaits_only_turn = self.creator.is_active
             && self.is_current()
-            && self.creator.voter.is_some_and(|voter| !self.consensus.is_payload_nearly_ordered(voter));
+            && self.creator.voter.is_some_and(|voter| !self.consensus.has_certified_payload(voter));
         let delay = if awaits_only_turn { self.gossip.get_period() / 3 } else { Duration::ZERO };
         delay.clamp(Self::MIN_RECEIVE_DELAY, Self::MAX_RECEIVE_DELAY)
     }

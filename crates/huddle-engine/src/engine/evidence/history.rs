@@ -232,7 +232,8 @@ mod tests {
             );
             disk.cut_power();
         }
-        assert!(written_bytes < 30_000 * 150, "{written_bytes} bytes");
+        let header_bytes = 30_000 * codec::get_encoded_size(&create_header(0)) as u64;
+        assert!(written_bytes < 2 * header_bytes, "{written_bytes} bytes");
     }
 
     #[test]
