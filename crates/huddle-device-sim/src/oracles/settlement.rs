@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::SubmissionState;
 use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
-use huddle_settlement::{Settlement, Terms, Vendor, compute_remainder, settle};
+use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
 use huddle_types::SaleResult;
 use rand::RngExt;
 
@@ -192,8 +192,16 @@ fn may_hold_unshown_payment(history: &History, group: GroupIndex, log_length: u6
 
 /// These hold for any subset of the files.
 fn check_honesty(world: &mut World, settlement: &Settlement) {
-    if let Some(withheld) = settlement.withheld_groups.iter().find(|withheld| withheld.reason.get_conflict().is_some())
-    {
+    let is_conflict = |reason: &WithholdingReason| {
+        reason.get_conflict().is_some() || matches!(reason, WithholdingReason::SaleConflict(_))
+    };
+    if let Some(group) = settlement.groups.iter().find(|group| group.charged_back > 0) {
+        world.report_violation(
+            accusations::ORACLE,
+            format_args!("settlement charges {} back from {}", group.charged_back, group.group),
+        );
+    }
+    if let Some(withheld) = settlement.withheld_groups.iter().find(|withheld| is_conflict(&withheld.reason)) {
         world.report_violation(
             accusations::ORACLE,
             format_args!("settlement finds two histories of {}", withheld.group),
