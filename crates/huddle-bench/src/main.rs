@@ -79,6 +79,9 @@ enum Command {
         /// An earlier report with whose groups to compare latency
         #[arg(long = "baseline", value_name = "FILE")]
         baseline_path: Option<PathBuf>,
+        /// Path of the `huddle` binary that settles the site [default: next to this program]
+        #[arg(long, value_name = "PATH")]
+        huddle: Option<PathBuf>,
     },
     #[command(hide = true)]
     DishonestNode(Box<DishonestNode>),
@@ -160,8 +163,13 @@ fn report_campaign(summary: Summary) -> ExitCode {
     if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn merge_site(paths: &[PathBuf], report_path: &Path, baseline_path: Option<PathBuf>) -> Result<ExitCode> {
-    let mut report = merge_results(paths)?;
+fn merge_site(
+    paths: &[PathBuf],
+    report_path: &Path,
+    baseline_path: Option<PathBuf>,
+    huddle: Option<PathBuf>,
+) -> Result<ExitCode> {
+    let mut report = merge_results(paths, &huddle.unwrap_or(std::env::current_exe()?.with_file_name("huddle")))?;
     if let Some(path) = baseline_path {
         let baseline = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         report.compare_with_baseline(&serde_json::from_slice(&baseline).context("invalid baseline report")?);
@@ -188,7 +196,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Campaign(options) => return options.run_campaign().map(report_campaign),
         Command::MergeCampaigns { results } => return merge_campaigns(&results).map(report_campaign),
         Command::Shard(options) => return run_shard(*options).map(|()| ExitCode::SUCCESS),
-        Command::Merge { paths, report_path, baseline_path } => return merge_site(&paths, &report_path, baseline_path),
+        Command::Merge { paths, report_path, baseline_path, huddle } => {
+            return merge_site(&paths, &report_path, baseline_path, huddle);
+        }
         Command::DishonestNode(node) => return node.run_daemon().map(|()| ExitCode::SUCCESS),
     };
     Ok(if is_passing { ExitCode::SUCCESS } else { ExitCode::FAILURE })

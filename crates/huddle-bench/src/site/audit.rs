@@ -7,8 +7,9 @@ use std::time::Duration;
 use huddle_radio::Emulator;
 use tokio::task::JoinSet;
 
+use super::customer::Customer;
 use super::device::Device;
-use super::result::MemberResult;
+use super::result::{CustomerResult, MemberResult};
 use super::shard::Shard;
 
 /// A shard is idle once its nodes and emulators have had no traffic for this long.
@@ -38,7 +39,7 @@ async fn count_frames(devices: &[Device], emulators: &[Emulator]) -> u64 {
     counts.join_all().await.into_iter().chain(dispatched_counts).sum()
 }
 
-/// Returns the results of the shard's honest members.
+/// Returns the results of the shard's honest members, and of each customer at each of its stalls.
 pub(super) async fn audit_members(shard: &Arc<Shard>, devices: &[Device]) -> Vec<MemberResult> {
     let devices = devices.iter().filter(|device| shard.plan.devices[device.index].behavior.is_none());
     let mut tasks = JoinSet::new();
@@ -49,11 +50,21 @@ pub(super) async fn audit_members(shard: &Arc<Shard>, devices: &[Device]) -> Vec
         });
     }
     let mut audits: BTreeMap<_, _> = tasks.join_all().await.into_iter().flatten().collect();
-    let members = devices.flat_map(|device| shard.plan.list_memberships(device.index));
-    let results = members.map(|member| {
-        let audit = audits.remove(&(member.group, member.device));
-        let transfer_count = shard.groups[&member.group].schedule.transfers.len();
-        shard.journal.read_history(member, |history| history.build_result(member, transfer_count, audit))
+    let results = devices.flat_map(|device| {
+        let memberships = shard.plan.list_memberships(device.index).into_iter().map(|member| member.group);
+        memberships.chain(shard.list_visited_stalls(device.index)).map(|group| (group, device.index))
+    });
+    let results = results.map(|(group, device)| {
+        let (audit, transfer_count) = (audits.remove(&(group, device)), shard.groups[&group].schedule.transfers.len());
+        shard.journal.read_history(group, device, |history| history.build_result(group, device, transfer_count, audit))
     });
     results.collect()
+}
+
+/// Returns the final states of the shard's customers that are running.
+pub(super) async fn audit_customers(devices: &[Device]) -> Vec<CustomerResult> {
+    let audit_customer =
+        async |customer: Customer| tokio::time::timeout(AUDIT_TIMEOUT, customer.audit_customer()).await.ok()?.ok();
+    let tasks = JoinSet::from_iter(devices.iter().filter_map(Device::create_customer).map(audit_customer));
+    tasks.join_all().await.into_iter().flatten().collect()
 }

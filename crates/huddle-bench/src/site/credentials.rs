@@ -1,4 +1,4 @@
-//! Keys, genesis records, invites and top-ups, all derived from the seed so that shards need not exchange them.
+//! Keys, genesis records, invites, codes, tickets and top-ups, all derived from the seed so that shards need not exchange them.
 
 use std::sync::Arc;
 
@@ -6,14 +6,17 @@ use anyhow::Result;
 use huddle_engine::{Config, Engine, GroupSettings, NewGroup, Request};
 use huddle_store::{MemoryDisk, Store};
 use huddle_types::{
-    AccountId, DirectVerifier, GroupId, Hash, Instant, Invite, InviteSecret, KeySeed, Medium, SecretKey, TopUp,
+    AccountId, BearerTicket, Currency, CustomerCode, DirectVerifier, GroupId, Hash, Instant, Invite, InviteSecret,
+    KeySeed, Medium, Name, SecretKey, TopUp, VendorIdentity,
 };
 
-use super::plan::{Membership, Plan};
+use super::plan::{GroupKind, Membership, Plan};
 
-/// What the issuer credits to each member of each group.
+/// What the issuer credits to each member of a peak group, and the credit limit of a kitty.
 pub(super) const TOP_UP_AMOUNT: u64 = 1_000_000_000;
 const TOP_UP_SERIES: u64 = 1;
+/// The value of each customer's ticket, and the draw limit of each stall.
+pub(super) const TICKET_VALUE: u64 = 10_000_000;
 
 impl Plan {
     pub fn derive_device_key(&self, device: usize) -> SecretKey {
@@ -24,16 +27,40 @@ impl Plan {
         SecretKey::from_seed(Hash::compute("site issuer", &self.scenario.seed).0)
     }
 
-    pub fn derive_new_group(&self, group: usize) -> Result<NewGroup> {
-        let issuer = Some(self.derive_issuer_key().get_public_key());
-        let settings = GroupSettings { name: format!("g{group}"), issuer, ..GroupSettings::default() };
-        Ok(NewGroup::new(&self.derive_founder_config(group), settings)?)
+    pub fn derive_vendor(&self, group: usize) -> VendorIdentity {
+        let name = Name::parse_required(&format!("g{group}")).expect("the name is valid");
+        let seed = KeySeed(Hash::compute("site vendor", &(self.scenario.seed, group)).0);
+        VendorIdentity::issue(name, Currency::default(), TICKET_VALUE, seed, &self.derive_issuer_key())
     }
 
-    /// Returns an invite that pins the group's first roster.
-    pub fn derive_invite_template(&self, group: usize) -> Result<Invite> {
+    pub fn derive_ticket(&self, device: usize) -> BearerTicket {
+        let seed = KeySeed(Hash::compute("site ticket", &(self.scenario.seed, device)).0);
+        BearerTicket::issue(Currency::default(), TICKET_VALUE, seed, &self.derive_issuer_key())
+    }
+
+    pub fn derive_new_group(&self, group: usize) -> Result<NewGroup> {
+        let (config, settings) = (
+            self.derive_founder_config(group),
+            GroupSettings { name: format!("g{group}"), ..GroupSettings::default() },
+        );
+        let issuer = Some(self.derive_issuer_key().get_public_key());
+        Ok(match self.groups[group].kind {
+            GroupKind::Peak => NewGroup::new(&config, GroupSettings { issuer, ..settings }),
+            GroupKind::Kitty => NewGroup::new(&config, GroupSettings { credit_limit: TOP_UP_AMOUNT, ..settings }),
+            GroupKind::Stall => NewGroup::new_stall(&config, &self.derive_vendor(group), None),
+        }?)
+    }
+
+    /// Returns an invite, and for a stall its customers' code. Both pin the group's first roster.
+    pub fn derive_codes(&self, group: usize) -> Result<(Invite, Option<CustomerCode>)> {
         let (config, store) = (self.derive_founder_config(group), Store::open_memory(&MemoryDisk::new())?);
-        Ok(Engine::create(config, store, self.derive_new_group(group)?, Instant(0))?.create_invite(Instant(0))?)
+        let (mut engine, now) = (Engine::create(config, store, self.derive_new_group(group)?, Instant(0))?, Instant(0));
+        if self.groups[group].kind != GroupKind::Stall {
+            return Ok((engine.create_invite(now)?, None));
+        }
+        engine.save_vendor_seed(now, self.derive_vendor(group).seed)?;
+        let code = CustomerCode { stall: engine.create_customer_code(now)?, failover_stalls: Vec::new(), price: None };
+        Ok((engine.create_invite(now)?, Some(code)))
     }
 
     /// Returns the single-use part of the invite of `member`.

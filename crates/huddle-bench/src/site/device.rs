@@ -11,7 +11,9 @@ use huddle_node::{KEY_FILE_NAME, Node, NodeConfig, store_key};
 use rustix::process::{Signal, kill_process};
 use tokio::task::JoinSet;
 
+use super::customer::Customer;
 use super::journal::Record;
+use super::plan::GroupKind;
 use super::session::Session;
 use super::shard::Shard;
 use crate::process::{UsageMeter, get_pid};
@@ -69,6 +71,11 @@ impl Device {
         memberships.map(|member| Session::new(self.shard.clone(), member, process.client())).collect()
     }
 
+    /// Returns the client for the device's purchases, if it has any and its process is running.
+    pub fn create_customer(&self) -> Option<Customer> {
+        Customer::new(self.shard.clone(), self.index, self.process.as_ref()?.client())
+    }
+
     pub async fn kill_process(&mut self) -> Result<()> {
         self.sessions.shutdown().await;
         let Some(mut process) = self.process.take() else { return Ok(()) };
@@ -93,6 +100,9 @@ impl Device {
         let process = self.process.insert(NodeProcess::spawn(&self.launch).await?);
         let pid = get_pid(process);
         self.sessions = self.create_sessions().into_iter().map(Session::follow_plan).collect();
+        if let Some(customer) = self.create_customer() {
+            self.sessions.spawn(customer.follow_plan());
+        }
         let (shard, sessions) = (&self.shard, &mut self.sessions);
         let follow_load = async {
             if shard.read_clock_s() < shard.plan.scenario.get_load_start_s() {
@@ -107,8 +117,13 @@ impl Device {
             self.meter.freeze_counters(pid);
             Ok(())
         };
-        tokio::try_join!(follow_load, async { sessions.join_next().await.expect("a placed device has a group")? })
-            .map(drop)
+        let follow_sessions = async {
+            match sessions.join_next().await {
+                Some(result) => result?,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::try_join!(follow_load, follow_sessions).map(drop)
     }
 
     async fn give_notice(&self) {
@@ -141,7 +156,10 @@ fn prepare_directory(shard: &Shard, device: usize, launch: &NodeLaunch) -> Resul
             let state_directory = Some(launch.state_directory.clone());
             let config = NodeConfig { state_directory, ..NodeConfig::new(&launch.data_directory) };
             let node = Node::open(config, Arc::new(HostTransport::new(properties, |_| {})))?;
-            node.found_group(plan.derive_new_group(member.group)?)?;
+            let founded = node.found_group(plan.derive_new_group(member.group)?)?;
+            if group.kind == GroupKind::Stall {
+                founded.update(|engine, now| engine.save_vendor_seed(now, plan.derive_vendor(member.group).seed))?;
+            }
         }
     }
     Ok(())

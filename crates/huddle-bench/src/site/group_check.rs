@@ -7,8 +7,8 @@ use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_types::{AccountStatus, DirectVerifier};
 use serde::{Deserialize, Serialize};
 
-use super::plan::Plan;
-use super::result::{MemberResult, Sample};
+use super::plan::{GroupKind, Plan};
+use super::result::{MemberResult, Sample, compute_sample_stride};
 use super::transfers::Schedule;
 use crate::analysis::Distribution;
 
@@ -18,7 +18,7 @@ const WINDOW_S: f64 = 10.0;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct GroupReport {
     pub index: usize,
-    pub is_peak: bool,
+    pub kind: GroupKind,
     pub member_count: usize,
     /// Whether a shard with one of its members, or with its emulator, was lost or restarted.
     pub is_disrupted: bool,
@@ -38,38 +38,51 @@ pub(super) struct GroupCheck<'a> {
     plan: &'a Plan,
     index: usize,
     members: &'a [MemberResult],
-    pub statements: Vec<VerifiedStatement>,
+    statements: Vec<VerifiedStatement>,
+    /// The latency of every transfer, in microseconds. A sample stands for those that it skips.
+    pub latencies_us: Vec<u64>,
     pub violations: Vec<String>,
 }
 
 impl<'a> GroupCheck<'a> {
     pub fn new(plan: &'a Plan, index: usize, members: &'a [MemberResult]) -> Self {
-        Self { plan, index, members, statements: Vec::new(), violations: Vec::new() }
+        Self { plan, index, members, statements: Vec::new(), latencies_us: Vec::new(), violations: Vec::new() }
     }
 
-    /// Fills [`Self::statements`] and [`Self::violations`], and returns the figures.
+    pub fn find_closing_statement(&self) -> Option<&VerifiedStatement> {
+        self.statements.iter().find(|statement| statement.is_closed())
+    }
+
+    /// Fills [`Self::latencies_us`] and [`Self::violations`], and returns the figures.
     pub fn run_checks(&mut self, is_disrupted: bool) -> GroupReport {
         let (group, schedule) = (&self.plan.groups[self.index], Schedule::new(self.plan, self.index));
         self.check_audits();
         let (latencies_us, windows_us) = self.check_samples(&schedule);
-        let closing = self.statements.iter().find(|statement| statement.is_closed()).cloned();
+        let closing = self.find_closing_statement().cloned();
+        let stride = compute_sample_stride(schedule.transfers.len());
+        self.latencies_us =
+            latencies_us.iter().flat_map(|&latency_us| std::iter::repeat_n(latency_us, stride)).collect();
         let accounts = self.statements.first().map(VerifiedStatement::list_accounts).unwrap_or_default();
         let summarize = |latencies_us: &Vec<u64>| Distribution::from_micros(latencies_us.iter().copied());
         GroupReport {
             index: self.index,
-            is_peak: group.is_peak,
+            kind: group.kind,
             member_count: group.members.len(),
             is_disrupted,
             scheduled_count: schedule.transfers.len(),
             accepted_count: self.members.iter().map(|member| member.accepted_count).sum(),
-            final_count: self.members.iter().map(|member| member.final_count).sum(),
+            final_count: self
+                .members
+                .iter()
+                .map(|member| member.accepted_count - member.unfinished_transfers.len())
+                .sum(),
             expelled_count: accounts
                 .iter()
                 .filter(|account| matches!(account.status, AccountStatus::Expelled(_)))
                 .count(),
             reconciled_count: closing.map_or(0, |statement| self.check_balances(&statement)),
             latency_ms: summarize(&latencies_us),
-            latency_ms_by_window: windows_us.iter().filter(|_| group.is_peak).map(summarize).collect(),
+            latency_ms_by_window: windows_us.iter().filter(|_| group.kind == GroupKind::Peak).map(summarize).collect(),
         }
     }
 
@@ -102,7 +115,8 @@ impl<'a> GroupCheck<'a> {
     fn check_balances(&mut self, statement: &VerifiedStatement) -> usize {
         let (accounts, log) = (statement.list_accounts(), statement.log());
         let mut reconciled_count = 0;
-        for member in self.members {
+        let (members, customers) = (self.members, &self.plan.groups[self.index].customers);
+        for member in members.iter().filter(|member| !customers.contains(&member.device)) {
             let key = self.plan.derive_device_key(member.device).get_public_key();
             let account = accounts.iter().find(|account| account.key == key);
             if account.is_some_and(|account| matches!(account.status, AccountStatus::Expelled(_))) {
@@ -148,14 +162,16 @@ impl<'a> GroupCheck<'a> {
                 let description = format!("P2: transfer {index} is at {first}, and for its payee at {second}");
                 self.add_violation(members[&transfer.payer], &description);
             }
+            let until_end_us = ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64;
             let [payer_us, payee_us] = devices.map(|device| match ends.get(&device) {
                 Some(Sample(_, Some(_), latency_ms)) => latency_ms.map(|latency_ms| u64::from(latency_ms) * 1000),
+                Some(_) if self.plan.groups[self.index].customers.contains(&device) => Some(until_end_us),
                 _ => members
                     .get(&device)?
                     .audit
                     .as_ref()
                     .filter(|audit| audit.observed_since_s <= transfer.time_s)
-                    .map(|_| ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64),
+                    .map(|_| until_end_us),
             });
             let window = &mut windows_us[((transfer.time_s - load_start_s) / WINDOW_S) as usize];
             window.extend(payer_us.into_iter().chain(payee_us).min());

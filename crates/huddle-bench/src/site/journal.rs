@@ -10,7 +10,6 @@ use huddle_engine::LogHead;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::plan::Membership;
 use super::result::MemberHistory;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,9 +109,9 @@ impl Journal {
         Ok(())
     }
 
-    /// Runs `query` on what `member` has reported so far.
-    pub fn read_history<T>(&self, member: Membership, query: impl FnOnce(&MemberHistory) -> T) -> T {
-        query(self.state.lock().histories.entry((member.group, member.device)).or_default())
+    /// Runs `query` on what `device` has reported about `group` so far.
+    pub fn read_history<T>(&self, group: usize, device: usize, query: impl FnOnce(&MemberHistory) -> T) -> T {
+        query(self.state.lock().histories.entry((group, device)).or_default())
     }
 
     pub fn list_node_failures(&self) -> BTreeMap<usize, String> {

@@ -1,25 +1,24 @@
 //! Merges the shards' results, checks every group, and settles the site.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use huddle_ledger::VerifiedStatement;
-use huddle_settlement::{Terms, settle};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use super::credentials::TOP_UP_AMOUNT;
+use super::credentials::TICKET_VALUE;
 use super::group_check::{GroupCheck, GroupReport};
 use super::placement::Placement;
-use super::plan::Plan;
-use super::result::{MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult, ShardSummary};
+use super::plan::{GroupKind, Plan};
+use super::result::{CustomerResult, MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult, ShardSummary};
 use super::scenario::SiteTransport;
+use super::settlement::{Evidence, SettlementSummary, check_settlement};
 use crate::analysis::Distribution;
 
-/// The number of violations and of node failures that the text form shows.
+/// The number of violations, of unfinished transfers and of node failures that the text form shows.
 const MAX_DISPLAYED_COUNT: usize = 10;
 
 /// The outcome of a site run.
@@ -27,6 +26,10 @@ const MAX_DISPLAYED_COUNT: usize = 10;
 pub struct SiteReport {
     /// The broken promises.
     pub violations: Vec<String>,
+    /// Each transfer that its payer's node accepted and never reported final.
+    unfinished_transfers: Vec<String>,
+    /// Over the transfers and purchases of all groups that are not disrupted.
+    latency_ms: Distribution,
     device_count: usize,
     /// The shards that wrote no result.
     missing_shards: Vec<usize>,
@@ -34,6 +37,8 @@ pub struct SiteReport {
     overloaded_shards: Vec<usize>,
     /// The number of honest members in each phase at the end.
     final_phases: BTreeMap<String, usize>,
+    /// The customers whose node ran at the end and answered the audit.
+    audited_customer_count: usize,
     settlement: SettlementSummary,
     /// Each group's p99 latency as a percentage of its p99 in the baseline report, by group.
     baseline_p99_percent: BTreeMap<usize, u64>,
@@ -41,18 +46,11 @@ pub struct SiteReport {
     shards: Vec<ShardSummary>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct SettlementSummary {
-    closed_count: usize,
-    unclosed_count: usize,
-    deposited: i128,
-    owed: i128,
-}
-
-/// Reads the shard results at or below `paths`, and checks them. Shards without a result count as lost.
-pub fn merge_results(paths: &[PathBuf]) -> Result<SiteReport> {
+/// Reads the shard results at or below `paths`, checks them, and settles the site with `huddle_program`. Shards without a
+/// result count as lost.
+pub fn merge_results(paths: &[PathBuf], huddle_program: &Path) -> Result<SiteReport> {
     let (mut run, mut shards, mut members) = (None, BTreeMap::new(), BTreeMap::<usize, Vec<MemberResult>>::new());
-    let mut report = SiteReport::default();
+    let (mut report, mut customers) = (SiteReport::default(), Vec::new());
     for entry in paths.iter().flat_map(WalkDir::new) {
         let path = entry?.into_path();
         if !path.to_string_lossy().ends_with(RESULT_FILE_SUFFIX) {
@@ -61,20 +59,23 @@ pub fn merge_results(paths: &[PathBuf]) -> Result<SiteReport> {
         let result = ShardResult::read_file(&path)?;
         ensure!(*run.get_or_insert(result.run.clone()) == result.run, "{} is from another run", path.display());
         ensure!(shards.insert(result.summary.index, result.summary).is_none(), "{} repeats a shard", path.display());
-        for member in result.members {
-            let phase = member.audit.as_ref().map_or("Stopped".to_owned(), |audit| format!("{:?}", audit.phase));
-            *report.final_phases.entry(phase).or_default() += 1;
-            members.entry(member.group).or_default().push(member);
-        }
+        result.members.into_iter().for_each(|member| members.entry(member.group).or_default().push(member));
+        customers.extend(result.customers);
     }
-    let RunParameters { scenario, shard_count, .. } =
+    let RunParameters { scenario, shard_count, start_unix_s } =
         run.with_context(|| format!("found no *{RESULT_FILE_SUFFIX} file"))?;
     scenario.validate()?;
     let plan = Plan::new(scenario);
     let placement = Placement::new(&plan, shard_count);
-    report.check_groups(&plan, &placement, &members, |shard| {
+    let mut evidence = report.check_groups(&plan, &placement, &members, |shard| {
         shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
     });
+    report.check_customers(customers, &mut evidence);
+    let ended_unix_s = (start_unix_s + plan.scenario.get_load_end_s() as u64).cast_signed();
+    let huddle_program = crate::process::prepare_launcher(huddle_program)?;
+    let (settlement, violations) = check_settlement(&plan, &evidence, ended_unix_s, &huddle_program)?;
+    report.settlement = settlement;
+    report.violations.extend(violations);
     report.device_count = placement.devices.len();
     report.missing_shards = (0..shard_count).filter(|index| !shards.contains_key(index)).collect();
     report.shards = shards.into_values().collect();
@@ -100,48 +101,77 @@ impl SiteReport {
         placement: &Placement,
         members: &BTreeMap<usize, Vec<MemberResult>>,
         is_disrupted: impl Fn(usize) -> bool + Sync,
-    ) {
+    ) -> Evidence {
         let groups = plan.groups.par_iter().enumerate().filter(|(_, group)| !group.members.is_empty());
         let checks = groups.map(|(index, group)| {
             let emulator =
                 (plan.scenario.transport == SiteTransport::Radio).then(|| placement.emulators[&group.channel]);
-            let mut locations = group.members.iter().map(|member| placement.devices[&member.device]).chain(emulator);
+            let mut locations = group.iter_devices().map(|device| placement.devices[&device]).chain(emulator);
             let mut check = GroupCheck::new(plan, index, members.get(&index).map_or(&[], Vec::as_slice));
             (check.run_checks(locations.any(|location| is_disrupted(location.shard))), check)
         });
-        let mut statements = Vec::new();
+        let (mut evidence, mut latencies_us) = (Evidence { is_complete: true, ..Evidence::default() }, Vec::new());
+        let mut uncertain_customers = BTreeSet::new();
         for (group, check) in checks.collect::<Vec<_>>() {
-            self.groups.push(group);
-            self.violations.extend(check.violations);
-            statements.extend(check.statements);
-        }
-        self.check_settlement(plan, statements);
-    }
-
-    fn check_settlement(&mut self, plan: &Plan, statements: Vec<VerifiedStatement>) {
-        let terms = Terms { issuer: Some(plan.derive_issuer_key().get_public_key()), ..Terms::default() };
-        let settlement = settle(statements, &terms);
-        let closed_count = settlement.groups.iter().filter(|group| group.is_closed).count();
-        let deposited = settlement.groups.iter().map(|group| group.deposited).sum();
-        let owed =
-            settlement.currencies.iter().flat_map(|currency| &currency.payouts).map(|payout| payout.amount).sum();
-        self.settlement =
-            SettlementSummary { closed_count, unclosed_count: settlement.groups.len() - closed_count, deposited, owed };
-        if owed != deposited {
-            self.violations.push(format!("settlement: the issuer owes {owed} for deposits of {deposited}"));
-        }
-        for group in &settlement.groups {
-            if group.deposited > i128::from(TOP_UP_AMOUNT) * group.accounts.len() as i128 {
-                self.violations.push(format!("settlement: {} credited more than one top-up per account", group.name));
+            let results = members.get(&group.index).map_or(&[][..], Vec::as_slice);
+            let is_customer = |result: &&MemberResult| plan.groups[group.index].customers.contains(&result.device);
+            for result in results {
+                self.record_member(result, is_customer(&result));
+                evidence.files.extend(result.audit.as_ref().and_then(|audit| audit.statement.clone()));
             }
+            let closing = check.find_closing_statement();
+            evidence.is_complete &= closing.is_some();
+            if let Some(statement) = closing.filter(|_| group.kind == GroupKind::Kitty) {
+                let credits = statement.list_accounts().into_iter().map(|account| i128::from(account.balance.max(0)));
+                evidence.kitty_credits.insert(*statement.group(), credits.sum());
+            }
+            // A shard that was interrupted may have lost the record of an acknowledgement.
+            let is_observed = closing.is_some() && !group.is_disrupted;
+            if group.kind == GroupKind::Stall && is_observed && group.final_count == group.accepted_count {
+                evidence.takings.insert(
+                    group.index,
+                    results.iter().filter(is_customer).map(|each| -i128::from(each.balance)).sum(),
+                );
+            }
+            for result in results.iter().filter(is_customer) {
+                *evidence.spending.entry(result.device).or_default() -= i128::from(result.balance);
+                uncertain_customers
+                    .extend((!is_observed || !result.unfinished_transfers.is_empty()).then_some(result.device));
+            }
+            latencies_us.extend(check.latencies_us.into_iter().filter(|_| !group.is_disrupted));
+            self.violations.extend(check.violations);
+            self.groups.push(group);
         }
-        let withheld = settlement.withheld_groups.iter();
-        self.violations
-            .extend(withheld.map(|group| format!("settlement: {} is withheld: {:?}", group.name, group.reason)));
+        evidence.spending.retain(|device, _| !uncertain_customers.contains(device));
+        self.latency_ms = Distribution::from_micros(latencies_us.into_iter());
+        evidence
     }
 
-    fn format_groups(&self, formatter: &mut fmt::Formatter<'_>, is_peak: bool, is_disrupted: bool) -> fmt::Result {
-        let groups = self.groups.iter().filter(|group| (group.is_peak, group.is_disrupted) == (is_peak, is_disrupted));
+    fn record_member(&mut self, result: &MemberResult, is_customer: bool) {
+        let MemberResult { group, device, audit, unfinished_transfers, .. } = result;
+        let describe = |index| format!("group {group}, device {device}: transfer {index}");
+        self.unfinished_transfers.extend(unfinished_transfers.iter().map(describe));
+        if !is_customer {
+            let phase = audit.as_ref().map_or("Stopped".to_owned(), |audit| format!("{:?}", audit.phase));
+            *self.final_phases.entry(phase).or_default() += 1;
+        }
+    }
+
+    fn check_customers(&mut self, customers: Vec<CustomerResult>, evidence: &mut Evidence) {
+        self.audited_customer_count = customers.len();
+        for CustomerResult { device, remaining, files, mut violations } in customers {
+            if let Some(spent) =
+                evidence.spending.get(&device).filter(|&&spent| spent + i128::from(remaining) != TICKET_VALUE.into())
+            {
+                violations.push(format!("P1: it spent {spent} of {TICKET_VALUE}, and can spend {remaining}"));
+            }
+            self.violations.extend(violations.into_iter().map(|violation| format!("device {device}: {violation}")));
+            evidence.files.extend(files);
+        }
+    }
+
+    fn format_groups(&self, formatter: &mut fmt::Formatter<'_>, kind: GroupKind, is_disrupted: bool) -> fmt::Result {
+        let groups = self.groups.iter().filter(|group| (group.kind, group.is_disrupted) == (kind, is_disrupted));
         let sum_counts = |select: fn(&GroupReport) -> usize| groups.clone().map(select).sum::<usize>();
         if groups.clone().next().is_none() {
             return Ok(());
@@ -153,7 +183,7 @@ impl SiteReport {
             "{}{} groups: count={} scheduled={} accepted={} final={} members={} reconciled={} expelled={} \
              group_p99_ms: median={:.0} p99={:.0} max={:.0}",
             if is_disrupted { "disrupted " } else { "" },
-            if is_peak { "peak" } else { "quiet" },
+            format!("{kind:?}").to_lowercase(),
             sum_counts(|_| 1),
             sum_counts(|group| group.scheduled_count),
             sum_counts(|group| group.accepted_count),
@@ -204,28 +234,39 @@ impl SiteReport {
 impl fmt::Display for SiteReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.format_shards(formatter)?;
-        for (is_peak, is_disrupted) in [(true, false), (false, false), (true, true), (false, true)] {
-            self.format_groups(formatter, is_peak, is_disrupted)?;
+        for is_disrupted in [false, true] {
+            for kind in [GroupKind::Peak, GroupKind::Kitty, GroupKind::Stall] {
+                self.format_groups(formatter, kind, is_disrupted)?;
+            }
         }
+        let Distribution { count, p50, p99, max } = self.latency_ms;
+        writeln!(formatter, "undisrupted latency_ms: count={count} p50={p50:.0} p99={p99:.0} max={max:.0}")?;
         if !self.baseline_p99_percent.is_empty() {
             writeln!(formatter, "p99 in percent of the baseline, by group: {:?}", self.baseline_p99_percent)?;
         }
-        writeln!(formatter, "final phases: {:?}", self.final_phases)?;
-        let SettlementSummary { closed_count, unclosed_count, deposited, owed } = self.settlement;
+        writeln!(formatter, "final phases: {:?} audited_customers={}", self.final_phases, self.audited_customer_count)?;
+        let SettlementSummary { exit_status, closed_count, unclosed_count, deposited, drawn, owed, compared_counts } =
+            self.settlement;
+        let [vendor_count, ticket_count, kitty_count] = compared_counts;
         let unsettled_count = self.groups.len() - closed_count - unclosed_count;
         writeln!(
             formatter,
-            "settlement: closed={closed_count} unclosed={unclosed_count} unsettled={unsettled_count} \
-             deposited={deposited} owed={owed}"
+            "settlement: exit_status={exit_status} closed={closed_count} unclosed={unclosed_count} unsettled={unsettled_count} \
+             deposited={deposited} drawn={drawn} owed={owed} \
+             compared: vendors={vendor_count} tickets={ticket_count} kitties={kitty_count}"
         )?;
+        for transfer in self.unfinished_transfers.iter().take(MAX_DISPLAYED_COUNT) {
+            writeln!(formatter, "accepted and never final: {transfer}")?;
+        }
         for violation in self.violations.iter().take(MAX_DISPLAYED_COUNT) {
             writeln!(formatter, "VIOLATION: {violation}")?;
         }
         write!(
             formatter,
-            "site: groups={} nodes={} violations={}",
+            "site: groups={} nodes={} unfinished={} violations={}",
             self.groups.len(),
             self.device_count,
+            self.unfinished_transfers.len(),
             self.violations.len()
         )
     }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod credentials;
+mod customer;
 mod device;
 mod group_check;
 mod journal;
@@ -15,6 +16,7 @@ mod plan;
 mod result;
 mod scenario;
 mod session;
+mod settlement;
 mod shard;
 mod transfers;
 

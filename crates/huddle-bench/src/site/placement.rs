@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::plan::Plan;
+use super::plan::{GroupKind, GroupPlan, Plan};
 
 /// How much more CPU time a device takes on a channel with a peak group than on a quiet one.
 const PEAK_COST: usize = 8;
@@ -18,7 +18,7 @@ pub(super) struct Location {
 
 #[derive(Default)]
 pub(super) struct Placement {
-    /// The devices that are in at least one group.
+    /// The devices that are a member or a possible customer of at least one group.
     pub devices: BTreeMap<usize, Location>,
     /// The channels that have at least one such device.
     pub emulators: BTreeMap<usize, Location>,
@@ -38,12 +38,11 @@ impl Placement {
         let mut loads = vec![ShardLoad::default(); shard_count];
         let mut shards: Vec<usize> = (0..shard_count).collect();
         for (channel, groups) in plan.groups.chunks(plan.scenario.groups_per_channel).enumerate() {
-            let devices: BTreeSet<_> =
-                groups.iter().flat_map(|group| &group.members).map(|member| member.device).collect();
+            let devices: BTreeSet<_> = groups.iter().flat_map(GroupPlan::iter_devices).collect();
             if devices.is_empty() {
                 continue;
             }
-            let device_cost = if groups[0].is_peak { PEAK_COST } else { 1 };
+            let device_cost = if groups[0].kind == GroupKind::Peak { PEAK_COST } else { 1 };
             let radio_shards = (0..shard_count).step_by(plan.scenario.radio_shard_stride);
             let shard = radio_shards.min_by_key(|&shard| loads[shard].cost).expect("shard_count is positive");
             placement.emulators.insert(channel, Location { shard, port_offset: loads[shard].emulator_count });

@@ -1,10 +1,12 @@
 //! Who is in which group, and when. Times are seconds from the start of the run.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use super::scenario::SiteScenario;
 use crate::scenario::Behavior;
@@ -20,9 +22,20 @@ pub(super) struct Plan {
     pub devices: Vec<DevicePlan>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum GroupKind {
+    /// A full group at peak load, whose members pay each other from the issuer's top-ups.
+    Peak,
+    /// Its members pay each other on credit.
+    Kitty,
+    /// Its members are a vendor's staff, whom customers without a ledger pay from tickets.
+    Stall,
+}
+
 pub(super) struct GroupPlan {
     pub channel: usize,
-    pub is_peak: bool,
+    pub kind: GroupKind,
     pub transfers_per_s: f64,
     /// When the first member other than the founder may join.
     pub open_s: f64,
@@ -32,6 +45,15 @@ pub(super) struct GroupPlan {
     pub close_s: f64,
     /// The founder comes first. Empty if `only_groups` excludes the group.
     pub members: Vec<Membership>,
+    /// The devices that may buy at a stall: the honest ones on its channel that are no stall's staff.
+    pub customers: Vec<usize>,
+}
+
+impl GroupPlan {
+    /// Iterates over the devices of the members and the customers.
+    pub fn iter_devices(&self) -> impl Iterator<Item = usize> {
+        self.members.iter().map(|member| member.device).chain(self.customers.iter().copied())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -70,9 +92,10 @@ impl Plan {
         for group in 0..plan.groups.len() {
             plan.add_visits(group, rng);
         }
+        plan.assign_customers();
         for (index, group) in plan.groups.iter_mut().enumerate() {
             if !plan.scenario.only_groups.is_empty() && !plan.scenario.only_groups.contains(&index) {
-                group.members.clear();
+                (group.members, group.customers) = Default::default();
             }
         }
         plan
@@ -96,8 +119,20 @@ impl Plan {
         let peak_count = (scenario.peak_group_ratio * scenario.group_count as f64).ceil() as usize;
         let is_peak = group.is_multiple_of(scenario.groups_per_channel) && channel < peak_count;
         let size = if is_peak { scenario.members_max } else { size };
-        let transfers_per_s =
-            if is_peak { scenario.peak_transfers_per_s } else { draw_exponential(rng, scenario.quiet_transfers_per_s) };
+        // The stalls are evenly spaced among the groups, so that every channel has its share.
+        let count_stalls = |group_count: usize| (scenario.stall_ratio * group_count as f64) as usize;
+        let (kind, transfers_per_s) = match is_peak {
+            true => (GroupKind::Peak, scenario.peak_transfers_per_s),
+            false if count_stalls(group + 1) > count_stalls(group) => {
+                (GroupKind::Stall, draw_exponential(rng, scenario.purchases_per_s))
+            }
+            false => (GroupKind::Kitty, draw_exponential(rng, scenario.quiet_transfers_per_s)),
+        };
+        let member_count = match kind {
+            GroupKind::Stall if size >= 4 && rng.random_bool(scenario.four_till_ratio) => 4,
+            GroupKind::Stall => 1,
+            _ => size,
+        };
 
         let start_s = rng.random_range(0.0..scenario.ramp_s);
         let (mut open_s, mut load_s) = (start_s, scenario.get_load_start_s()..scenario.get_load_end_s());
@@ -110,25 +145,45 @@ impl Plan {
             scenario.behaviors.choose(rng).copied().filter(|_| rng.random_bool(scenario.dishonest_group_ratio));
         let close_s = load_s.end + scenario.drain_s + rng.random_range(0.0..scenario.get_closing_window_s());
         let join_window_s = scenario.formation_s / 4.0;
-        self.groups.push(GroupPlan { channel, is_peak, transfers_per_s, open_s, load_s, close_s, members: Vec::new() });
+        let (members, customers) = Default::default();
+        self.groups.push(GroupPlan { channel, kind, transfers_per_s, open_s, load_s, close_s, members, customers });
 
         // Fewer than a third of the members ever cheat, sleep or depart, so the plan alone never removes a quorum.
-        let unreliable_count = (size - 1) / 3;
+        let unreliable_count = (member_count - 1) / 3;
         self.add_member(group, start_s, start_s);
-        for index in 1..size {
+        for index in 1..member_count {
             let device = self.add_member(group, start_s, open_s + rng.random_range(0.0..join_window_s));
             if index == 1 && unreliable_count > 0 && behavior.is_some() {
                 self.devices[device].behavior = behavior;
-            } else if index <= unreliable_count {
+            } else if index <= unreliable_count && kind != GroupKind::Stall {
                 self.add_churn(group, size as f64 / unreliable_count as f64, rng);
             }
         }
+        // The rest of a stall's size are devices that are in no group.
+        (member_count..size).for_each(|_| _ = self.add_device(channel, start_s));
+    }
+
+    fn assign_customers(&mut self) {
+        let stalls = self.groups.iter().filter(|group| group.kind == GroupKind::Stall);
+        let staff = BTreeSet::from_iter(stalls.flat_map(GroupPlan::iter_devices));
+        let mut customers_by_channel = vec![Vec::new(); self.groups.len().div_ceil(self.scenario.groups_per_channel)];
+        for (index, device) in self.devices.iter().enumerate() {
+            customers_by_channel[device.channel]
+                .extend((device.behavior.is_none() && !staff.contains(&index)).then_some(index));
+        }
+        for stall in self.groups.iter_mut().filter(|group| group.kind == GroupKind::Stall) {
+            stall.customers.clone_from(&customers_by_channel[stall.channel]);
+        }
+    }
+
+    fn add_device(&mut self, channel: usize, start_s: f64) -> usize {
+        let uptime = Uptime { interval_s: start_s..self.scenario.get_end_s(), gives_notice: false };
+        self.devices.push(DevicePlan { channel, behavior: None, uptimes: vec![uptime] });
+        self.devices.len() - 1
     }
 
     fn add_member(&mut self, group: usize, start_s: f64, join_s: f64) -> usize {
-        let device = self.devices.len();
-        let uptime = Uptime { interval_s: start_s..self.scenario.get_end_s(), gives_notice: false };
-        self.devices.push(DevicePlan { channel: self.groups[group].channel, behavior: None, uptimes: vec![uptime] });
+        let device = self.add_device(self.groups[group].channel, start_s);
         self.groups[group].members.push(Membership { group, device, join_s, leave_s: None });
         device
     }
@@ -165,6 +220,9 @@ impl Plan {
 
     /// Moves the members that leave `group` to another group on its channel, and adds some others to a second group.
     fn add_visits(&mut self, group: usize, rng: &mut impl Rng) {
+        if self.groups[group].kind == GroupKind::Stall {
+            return;
+        }
         for index in 1..self.groups[group].members.len() {
             let Membership { device, join_s, leave_s, .. } = self.groups[group].members[index];
             let is_eligible = self.devices[device].behavior.is_none() && self.list_memberships(device).len() == 1;
@@ -173,8 +231,11 @@ impl Plan {
             }
             let join_s = leave_s.unwrap_or_else(|| rng.random_range(self.groups[group].load_s.clone()).max(join_s));
             let targets = self.get_channel_groups(self.groups[group].channel).filter(|&target| {
-                let GroupPlan { load_s, members, .. } = &self.groups[target];
-                target != group && load_s.contains(&join_s) && members.len() < self.scenario.members_max
+                let GroupPlan { kind, load_s, members, .. } = &self.groups[target];
+                target != group
+                    && *kind != GroupKind::Stall
+                    && load_s.contains(&join_s)
+                    && members.len() < self.scenario.members_max
             });
             if let Some(group) = targets.choose(rng) {
                 self.groups[group].members.push(Membership { group, device, join_s, leave_s: None });

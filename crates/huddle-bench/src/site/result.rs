@@ -13,7 +13,6 @@ use huddle_engine::{LogHead, Phase};
 use serde::{Deserialize, Serialize};
 
 use super::journal::{FinalEntry, Observation};
-use super::plan::Membership;
 use super::scenario::SiteScenario;
 use crate::backend::ResourceUsage;
 
@@ -38,6 +37,7 @@ pub(super) struct ShardResult {
     pub run: RunParameters,
     pub summary: ShardSummary,
     pub members: Vec<MemberResult>,
+    pub customers: Vec<CustomerResult>,
 }
 
 /// One shard's figures about itself.
@@ -70,20 +70,36 @@ impl ShardSummary {
     }
 }
 
-/// What one honest member reported about one group.
+/// What one honest member or customer reported about one group.
 #[derive(Serialize, Deserialize)]
 pub(super) struct MemberResult {
     pub group: usize,
     pub device: usize,
     pub accepted_count: usize,
-    /// How many of the accepted transfers it reported final.
-    pub final_count: usize,
+    /// The accepted transfers that it never reported final.
+    pub unfinished_transfers: Vec<usize>,
     /// The sum of the balance changes of all entries that it reported final.
     pub balance: i64,
     pub samples: Vec<Sample>,
-    /// `None` if the member was not running at the end.
+    /// `None` if the member was not running at the end, and for a customer.
     pub audit: Option<Audit>,
     pub violations: Vec<String>,
+}
+
+/// A customer's state at the end of the run.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CustomerResult {
+    pub device: usize,
+    /// What its ticket can still spend.
+    pub remaining: u64,
+    /// Its ticket evidence, and some of its receipts.
+    pub files: Vec<String>,
+    pub violations: Vec<String>,
+}
+
+/// Returns the distance between the indices of the samples of a group with `transfer_count` transfers.
+pub(super) fn compute_sample_stride(transfer_count: usize) -> usize {
+    transfer_count.div_ceil(MAX_SAMPLES_PER_GROUP)
 }
 
 /// A transfer's index and, once final at this member, its position and latency in milliseconds.
@@ -125,15 +141,26 @@ impl MemberHistory {
         self.accepted.iter().copied().filter(|index| !self.transfers.contains_key(index))
     }
 
-    pub fn build_result(&self, member: Membership, transfer_count: usize, audit: Option<Audit>) -> MemberResult {
-        let stride = transfer_count.div_ceil(MAX_SAMPLES_PER_GROUP);
+    /// Returns whether the node has acknowledged transfer `index`, and its position if the node has reported one.
+    pub fn find_transfer(&self, index: usize) -> (bool, Option<u64>) {
+        (self.accepted.contains(&index), self.transfers.get(&index).map(|entry| entry.position))
+    }
+
+    pub fn build_result(
+        &self,
+        group: usize,
+        device: usize,
+        transfer_count: usize,
+        audit: Option<Audit>,
+    ) -> MemberResult {
+        let stride = compute_sample_stride(transfer_count);
         let finals = self.transfers.iter().map(|(&index, entry)| Sample(index, Some(entry.position), entry.latency_ms));
         let samples = finals.chain(self.list_pending_transfers().map(|index| Sample(index, None, None)));
         MemberResult {
-            group: member.group,
-            device: member.device,
+            group,
+            device,
             accepted_count: self.accepted.len(),
-            final_count: self.accepted.len() - self.list_pending_transfers().count(),
+            unfinished_transfers: self.list_pending_transfers().collect(),
             balance: self.entries.values().map(|entry| entry.balance_change).sum(),
             samples: samples.filter(|sample| sample.0.is_multiple_of(stride)).collect(),
             audit,

@@ -27,6 +27,9 @@ pub struct SiteScenario {
     pub(super) peak_group_ratio: f64,
     pub(super) peak_transfers_per_s: f64,
     pub(super) quiet_transfers_per_s: f64,
+    pub(super) stall_ratio: f64,
+    pub(super) four_till_ratio: f64,
+    pub(super) purchases_per_s: f64,
     pub(super) transient_group_ratio: f64,
     pub(super) second_group_ratio: f64,
     pub(super) dishonest_group_ratio: f64,
@@ -56,13 +59,16 @@ impl Default for SiteScenario {
             drain_s: 20.0,
             overtime_s: 120.0,
             group_count: 2000,
-            groups_per_channel: 2,
+            groups_per_channel: 20,
             members_min: 5,
             members_mean: 30.0,
             members_max: 80,
             peak_group_ratio: 0.005,
             peak_transfers_per_s: 150.0,
             quiet_transfers_per_s: 0.1,
+            stall_ratio: 0.0,
+            four_till_ratio: 0.25,
+            purchases_per_s: 0.2,
             transient_group_ratio: 0.1,
             second_group_ratio: 0.05,
             dishonest_group_ratio: 0.02,
@@ -115,13 +121,16 @@ impl SiteScenario {
             ("drain_s", self.drain_s, seconds()),
             ("overtime_s", self.overtime_s, 0.0..=86_400.0),
             ("group_count", self.group_count as f64, 1.0..=10_000.0),
-            ("groups_per_channel", self.groups_per_channel as f64, 1.0..=32.0),
+            ("groups_per_channel", self.groups_per_channel as f64, 1.0..=200.0),
             ("members_min", members_min, 2.0..=80.0),
             ("members_max", members_max, members_min..=80.0),
             ("members_mean", self.members_mean, members_min..=members_max),
             ("peak_group_ratio", self.peak_group_ratio, ratio()),
             ("peak_transfers_per_s", self.peak_transfers_per_s, 0.0..=2000.0),
             ("quiet_transfers_per_s", self.quiet_transfers_per_s, 0.0..=2000.0),
+            ("stall_ratio", self.stall_ratio, ratio()),
+            ("four_till_ratio", self.four_till_ratio, ratio()),
+            ("purchases_per_s", self.purchases_per_s, 0.0..=2000.0),
             ("transient_group_ratio", self.transient_group_ratio, ratio()),
             ("second_group_ratio", self.second_group_ratio, ratio()),
             ("dishonest_group_ratio", self.dishonest_group_ratio, ratio()),
@@ -140,6 +149,7 @@ impl SiteScenario {
         for (key, value, range) in ranges {
             ensure!(range.contains(&value), "{key} is {value}, but must be in {range:?}");
         }
+        ensure!(self.churn.phases.is_empty(), "a site has no churn.phase");
         Ok(self.radio.validate()?)
     }
 }

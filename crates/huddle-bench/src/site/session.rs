@@ -10,13 +10,13 @@ use huddle_types::Invite;
 use tokio::task::JoinSet;
 
 use super::journal::{FinalEntry, Observation, Record};
-use super::plan::Membership;
+use super::plan::{GroupKind, Membership};
 use super::result::Audit;
 use super::shard::{LocalGroup, Shard};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer that its node still refuses after this long is never submitted.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An entry that the node's history holds must reach an open stream within this time.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -34,7 +34,7 @@ fn create_transfer_id(index: usize) -> SubmissionId {
 
 /// Repeats `call` while it may succeed later, and returns whether it did. A payee is unknown until this node has
 /// ordered its join.
-async fn retry_call<T, F: Future<Output = huddle_api::Result<T>>>(call: impl Fn() -> F) -> bool {
+pub(super) async fn retry_call<T, F: Future<Output = huddle_api::Result<T>>>(call: impl Fn() -> F) -> bool {
     loop {
         match call().await.map(drop) {
             Err(error) if error.is_retryable() || error.get_code() == "unknown_account" => {}
@@ -72,9 +72,10 @@ impl Session {
 
     /// Reads the member's final state, and checks that the node still holds what it reported during the run.
     pub async fn audit_member(&self) -> Result<Audit> {
-        let (heads, pending_transfers) = self.shard.journal.read_history(self.member, |history| {
-            (history.heads.clone(), history.list_pending_transfers().collect::<Vec<_>>())
-        });
+        let (heads, pending_transfers) =
+            self.shard.journal.read_history(self.member.group, self.member.device, |history| {
+                (history.heads.clone(), history.list_pending_transfers().collect::<Vec<_>>())
+            });
         let status = self.client.get_status().await?;
         let mut violations = Vec::from_iter(self.wait_for_stream().await?);
         for head in heads {
@@ -102,7 +103,11 @@ impl Session {
         let query = EntryQuery { scope: Scope::Own, order: Order::Descending, cursor: None, limit: Some(1) };
         let Some(newest) = self.client.read_entries(query).await?.entries.pop() else { return Ok(None) };
         let deadline = Instant::now() + STREAM_TIMEOUT;
-        while !self.shard.journal.read_history(self.member, |history| history.has_entry(newest.position)) {
+        while !self
+            .shard
+            .journal
+            .read_history(self.member.group, self.member.device, |history| history.has_entry(newest.position))
+        {
             if Instant::now() > deadline {
                 // The stream of a node that has failed meanwhile is no evidence.
                 self.client.get_status().await?;
@@ -114,7 +119,7 @@ impl Session {
     }
 
     /// Returns whether this is the group's first member that stays to the end, preferring shards that run emulators:
-    /// a test that loses machines spares those.
+    /// a test that loses machines spares those. At a stall, all staff are.
     fn is_statement_source(&self) -> bool {
         let Shard { plan, placement, .. } = &*self.shard;
         let reliable = plan.groups[self.member.group].members.iter().filter(|member| {
@@ -124,7 +129,8 @@ impl Session {
         });
         let source =
             reliable.min_by_key(|member| placement.devices[&member.device].shard % plan.scenario.radio_shard_stride);
-        source.is_some_and(|member| member.device == self.member.device)
+        plan.groups[self.member.group].kind == GroupKind::Stall
+            || source.is_some_and(|member| member.device == self.member.device)
     }
 
     fn is_founder(&self) -> bool {
@@ -134,7 +140,9 @@ impl Session {
     async fn manage_membership(&self) {
         let plan = &self.shard.plan;
         let parse_id = |text: &str| text.parse().expect("the id is valid");
-        self.submit_request(parse_id("top-up"), plan.derive_top_up(self.get_group().id, self.member.device)).await;
+        if plan.groups[self.member.group].kind == GroupKind::Peak {
+            self.submit_request(parse_id("top-up"), plan.derive_top_up(self.get_group().id, self.member.device)).await;
+        }
         if let Some(leave_s) = self.member.leave_s {
             self.shard.sleep_until(leave_s).await;
             retry_call(|| self.client.leave()).await;

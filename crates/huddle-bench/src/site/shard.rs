@@ -1,6 +1,6 @@
 //! One machine's part of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,11 +9,11 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use huddle_node::TransportConfig;
 use huddle_radio::Emulator;
-use huddle_types::{GroupId, Hash, Invite, PeerId, PublicKey};
+use huddle_types::{CustomerCode, GroupId, Hash, Invite, PeerId, PublicKey};
 use rustix::process::getpid;
 use tokio::task::JoinSet;
 
-use super::audit::{audit_members, wait_until_idle};
+use super::audit::{audit_customers, audit_members, wait_until_idle};
 use super::device::Device;
 use super::journal::Journal;
 use super::placement::{Location, Placement};
@@ -75,7 +75,7 @@ pub struct ShardOptions {
 pub(super) struct Shard {
     pub plan: Plan,
     pub placement: Placement,
-    /// The groups that have a member on this shard.
+    /// The groups that have a member or a possible customer on this shard.
     pub groups: BTreeMap<usize, LocalGroup>,
     pub journal: Journal,
     /// The run's clock at `started_at`. The wall clock is read only then, so a later jump of it has no effect.
@@ -86,9 +86,13 @@ pub(super) struct Shard {
 pub(super) struct LocalGroup {
     pub id: GroupId,
     pub invite: Invite,
+    /// `None` unless the group is a stall.
+    pub customer_code: Option<CustomerCode>,
     pub schedule: Schedule,
     /// Each member's key, by device.
     pub keys: BTreeMap<usize, PublicKey>,
+    /// The device of each key by which the log names a payer or a payee: a member's, or that of a customer's ticket.
+    devices_by_key: BTreeMap<PublicKey, usize>,
 }
 
 impl ShardOptions {
@@ -107,17 +111,24 @@ impl ShardOptions {
 impl LocalGroup {
     fn new(plan: &Plan, placement: &Placement, index: usize, options: &ShardOptions) -> Result<Self> {
         let devices = plan.groups[index].members.iter().map(|member| member.device);
-        let mut invite = plan.derive_invite_template(index)?;
+        let (mut invite, mut customer_code) = plan.derive_codes(index)?;
         if plan.scenario.transport == SiteTransport::Unicast {
             let addresses = devices.clone().map(|device| options.resolve_address(placement.devices[&device]));
             invite.addresses = addresses.take(INVITE_ADDRESS_COUNT).collect::<Result<_>>()?;
+            customer_code.iter_mut().for_each(|code| code.stall.addresses.clone_from(&invite.addresses));
         }
-        let keys = devices.map(|device| (device, plan.derive_device_key(device).get_public_key())).collect();
-        Ok(Self { id: invite.genesis.compute_group_id(), invite, schedule: Schedule::new(plan, index), keys })
+        let keys = BTreeMap::from_iter(devices.map(|device| (device, plan.derive_device_key(device).get_public_key())));
+        let schedule = Schedule::new(plan, index);
+        let customers = BTreeSet::from_iter(
+            schedule.transfers.iter().map(|each| each.payer).filter(|each| !keys.contains_key(each)),
+        );
+        let ticket_keys = customers.into_iter().map(|device| (plan.derive_ticket(device).ticket.key, device));
+        let devices_by_key = keys.iter().map(|(&device, &key)| (key, device)).chain(ticket_keys).collect();
+        Ok(Self { id: invite.genesis.compute_group_id(), invite, customer_code, schedule, keys, devices_by_key })
     }
 
     pub fn find_device(&self, key: PublicKey) -> Option<usize> {
-        self.keys.iter().find_map(|(&device, &other)| (other == key).then_some(device))
+        self.devices_by_key.get(&key).copied()
     }
 }
 
@@ -129,12 +140,22 @@ impl Shard {
         let placement = Placement::new(&plan, run.shard_count);
         let mut groups = BTreeMap::new();
         for (index, group) in plan.groups.iter().enumerate() {
-            if group.members.iter().any(|member| placement.devices[&member.device].shard == options.index) {
+            if group.iter_devices().any(|device| placement.devices[&device].shard == options.index) {
                 groups.insert(index, LocalGroup::new(&plan, &placement, index, options)?);
             }
         }
         let journal = Journal::open(&run_directory.join("journal.jsonl"))?;
         Ok(Self { plan, placement, groups, journal, started_s, started_at })
+    }
+
+    /// Lists the stalls at which the plan has `device` buy.
+    pub fn list_visited_stalls(&self, device: usize) -> Vec<usize> {
+        let groups = self.groups.range(self.plan.get_channel_groups(self.plan.devices[device].channel));
+        let is_visited = |(index, group): &(&usize, &LocalGroup)| {
+            group.customer_code.is_some()
+                && group.schedule.has_transfer(device, self.plan.groups[**index].members[0].device)
+        };
+        groups.filter(is_visited).map(|(&index, _)| index).collect()
     }
 
     pub fn read_clock_s(&self) -> f64 {
@@ -238,6 +259,7 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
     let devices = tasks.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
     wait_until_idle(&shard, &devices, &emulators).await;
     let members = audit_members(&shard, &devices).await;
+    let customers = audit_customers(&devices).await;
     let mut usages = Vec::new();
     for mut device in devices {
         device.kill_process().await?;
@@ -258,5 +280,5 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
         resources: summarize_usage(&usages, slowest_emulator.as_ref()),
         node_failures: shard.journal.list_node_failures(),
     };
-    ShardResult { run, summary, members }.write_file(&options.output_directory)
+    ShardResult { run, summary, members, customers }.write_file(&options.output_directory)
 }

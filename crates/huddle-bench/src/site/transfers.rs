@@ -1,13 +1,14 @@
 //! A group's transfers, which the payer's shard and the payee's shard derive independently.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use huddle_types::Hash;
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
 
-use super::plan::{Membership, Plan, draw_exponential};
+use super::plan::{GroupKind, GroupPlan, Membership, Plan, draw_exponential};
 use crate::driver::draw_zipf;
 use crate::scenario::Load;
 
@@ -35,7 +36,7 @@ pub(super) struct Schedule {
 impl Schedule {
     pub fn new(plan: &Plan, group_index: usize) -> Self {
         let rng = &mut Xoshiro256PlusPlus::from_seed(Hash::compute("site load", &(plan.scenario.seed, group_index)).0);
-        let (group, load) = (&plan.groups[group_index], Load::default());
+        let group = &plan.groups[group_index];
         let mut payer_ranking = group.members.clone();
         payer_ranking.shuffle(rng);
         let mut schedule = Self { transfers: Vec::new(), indices: HashMap::new() };
@@ -45,18 +46,23 @@ impl Schedule {
             if time_s >= group.load_s.end {
                 return schedule;
             }
-            let is_eligible = |member: &&Membership| is_available(plan, member, time_s);
-            let payers = payer_ranking.iter().filter(is_eligible).map(|member| &member.device);
-            let Some(payer) = draw_zipf(payers, load.payer_zipf, rng) else { continue };
-            let payees = group.members.iter().filter(is_eligible).map(|member| &member.device);
-            let Some(payee) = draw_zipf(payees.filter(|&&payee| payee != payer), load.payee_zipf, rng) else {
-                continue;
+            let parties = match group.kind {
+                GroupKind::Stall => {
+                    draw_customer(plan, group, time_s, rng).map(|payer| (payer, group.members[0].device))
+                }
+                _ => draw_members(plan, group, &payer_ranking, time_s, rng),
             };
+            let Some((payer, payee)) = parties else { continue };
             let indices = schedule.indices.entry((payer, payee)).or_default();
             let amount = MIN_AMOUNT + indices.len() as u64 % AMOUNT_COUNT;
             indices.push(schedule.transfers.len());
             schedule.transfers.push(Transfer { time_s, payer, payee, amount });
         }
+    }
+
+    /// Returns whether `payer` has a transfer to `payee`.
+    pub fn has_transfer(&self, payer: usize, payee: usize) -> bool {
+        self.indices.contains_key(&(payer, payee))
     }
 
     /// Returns the index of the latest transfer with these fields that was due at `now_s` by the payer's clock.
@@ -68,10 +74,34 @@ impl Schedule {
     }
 }
 
-fn is_available(plan: &Plan, member: &Membership, time_s: f64) -> bool {
-    let device = &plan.devices[member.device];
-    let is_within = |start_s: f64, end_s: f64| (start_s + MARGIN_S..end_s - MARGIN_S).contains(&time_s);
-    device.behavior.is_none()
-        && is_within(member.join_s, member.leave_s.unwrap_or(f64::INFINITY))
-        && device.uptimes.iter().any(|uptime| is_within(uptime.interval_s.start, uptime.interval_s.end))
+/// Draws a payer and a payee.
+fn draw_members(
+    plan: &Plan,
+    group: &GroupPlan,
+    payer_ranking: &[Membership],
+    time_s: f64,
+    rng: &mut impl Rng,
+) -> Option<(usize, usize)> {
+    let is_eligible = |member: &&Membership| {
+        is_within(member.join_s..member.leave_s.unwrap_or(f64::INFINITY), time_s)
+            && is_available(plan, member.device, time_s)
+    };
+    let load = Load::default();
+    let payer = draw_zipf(payer_ranking.iter().filter(is_eligible).map(|member| &member.device), load.payer_zipf, rng)?;
+    let payees = group.members.iter().filter(is_eligible).map(|member| &member.device);
+    Some((payer, draw_zipf(payees.filter(|&&payee| payee != payer), load.payee_zipf, rng)?))
+}
+
+/// Draws uniformly, so that on a full channel most customers are new to the stall.
+fn draw_customer(plan: &Plan, stall: &GroupPlan, time_s: f64, rng: &mut impl Rng) -> Option<usize> {
+    stall.customers.iter().copied().filter(|&device| is_available(plan, device, time_s)).choose(rng)
+}
+
+fn is_within(interval_s: Range<f64>, time_s: f64) -> bool {
+    (interval_s.start + MARGIN_S..interval_s.end - MARGIN_S).contains(&time_s)
+}
+
+fn is_available(plan: &Plan, device: usize, time_s: f64) -> bool {
+    let device = &plan.devices[device];
+    device.behavior.is_none() && device.uptimes.iter().any(|uptime| is_within(uptime.interval_s.clone(), time_s))
 }

@@ -52,10 +52,15 @@ fn merge_results(directory: &Path, paths: &[&str]) -> (Option<i32>, String) {
     (status.code(), String::from_utf8([stdout, stderr].concat()).unwrap())
 }
 
+/// Reads the result of shard 0.
+fn read_result(directory: &Path) -> Value {
+    let file = GzDecoder::new(File::open(directory.join("results/0.shard.json.gz")).unwrap());
+    serde_json::from_str(&std::io::read_to_string(file).unwrap()).unwrap()
+}
+
 /// Merges shard 1's result with a copy of shard 0's in which the value at `pointer` is replaced.
 fn merge_altered_result(directory: &Path, pointer: &str, value: Value) -> (Option<i32>, String) {
-    let original = GzDecoder::new(File::open(directory.join("results/0.shard.json.gz")).unwrap());
-    let mut result: Value = serde_json::from_str(&std::io::read_to_string(original).unwrap()).unwrap();
+    let mut result = read_result(directory);
     *result.pointer_mut(pointer).unwrap() = value;
     let altered = GzEncoder::new(File::create(directory.join("altered.shard.json.gz")).unwrap(), Compression::fast());
     serde_json::to_writer(altered, &result).unwrap();
@@ -102,4 +107,33 @@ fn shard_that_reads_its_streams_late_reports_no_violation() {
     wait_for_shards(shards);
     let (exit_code, text) = merge_results(directory.path(), &["results"]);
     assert!(exit_code == Some(0) && text.contains("closed=2 "), "{text}");
+}
+
+#[test]
+fn stalls_settle_with_what_their_customers_saw_and_an_unfinished_purchase_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let scenario = SCENARIO
+        .replace("group_count = 2", "group_count = 3\nstall_ratio = 0.7\nfour_till_ratio = 0.5\npurchases_per_s = 5");
+    wait_for_shards(start_shards(
+        directory,
+        &scenario.replace("second_group_ratio = 0.4", "transient_group_ratio = 0"),
+    ));
+    let (exit_code, text) = merge_results(directory, &["results"]);
+    let expected_texts = ["exit_status=0 closed=3 ", "vendors=2 ", "kitties=1", "failed_nodes=0", "unfinished=0 "];
+    assert!(exit_code == Some(0) && expected_texts.iter().all(|expected| text.contains(expected)), "{text}");
+
+    let result = read_result(directory);
+    let customer = result["members"].as_array().unwrap().iter().position(|member| member["audit"].is_null()).unwrap();
+    for (pointer, value, expected_exit_code, expected_text) in [
+        (format!("/members/{customer}/balance"), json!(-1), 1, "and its vendor is paid"),
+        (format!("/members/{customer}/balance"), json!(-1), 1, "and its leftover is"),
+        (format!("/members/{customer}/samples/0/1"), json!(999), 1, "P2: transfer"),
+        (format!("/members/{customer}/unfinished_transfers"), json!([7]), 0, "accepted and never final: group"),
+        ("/customers/0/remaining".to_owned(), json!(1), 1, "and can spend 1"),
+        ("/customers/0/files".to_owned(), json!(["{}"]), 1, "a file is refused"),
+    ] {
+        let (exit_code, text) = merge_altered_result(directory, &pointer, value);
+        assert!(exit_code == Some(expected_exit_code) && text.contains(expected_text), "{pointer}: {text}");
+    }
 }
