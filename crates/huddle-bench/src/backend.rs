@@ -133,7 +133,7 @@ pub enum Command {
     ConfirmDevice,
     /// Client call, answered by [`Outcome::Accepted`]. A customer without a ledger continues as for `AwaitPurchase`.
     Submit(SubmissionId, Request),
-    /// Client call that waits for the result of a purchase, answered by [`Outcome::Purchase`].
+    /// Client call that waits for the result of a purchase, answered by [`Outcome::Purchase`] and [`Outcome::Receipt`].
     AwaitPurchase(SubmissionId),
     /// Client call, answered by [`Outcome::CustomerCode`].
     CreateCustomerCode,
@@ -164,6 +164,8 @@ pub enum Outcome {
     CustomerStarted,
     /// A purchase of such a customer has a position in the stall's log.
     Purchase(Box<SubmissionView>),
+    /// The receipt file of that purchase, or the error code of its export.
+    Receipt(SubmissionId, Result<String, String>),
     /// A stall's code for customers without a ledger.
     CustomerCode(Arc<CustomerCode>),
     /// A new invite.

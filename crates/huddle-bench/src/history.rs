@@ -155,8 +155,9 @@ pub enum Content {
     ControlTraffic { bytes: u64 },
     /// The group has formed and load starts.
     LoadStart,
-    /// A phase of the load or of the churn starts, or the load stops.
-    PhaseBoundary,
+    /// A phase of the load or of the churn starts, or the load stops. The group's frames have taken `airtime_bytes` since
+    /// the start of the load.
+    PhaseBoundary { airtime_bytes: u64 },
     /// The run ends.
     End,
 }

@@ -261,12 +261,14 @@ impl fmt::Display for Findings {
         }
         let mut intervals = Vec::from_iter(&self.intervals);
         intervals.sort_by_key(|(start_s, _)| start_s.len());
-        for (start_s, IntervalFigures { submitted_per_s, final_per_s, latency_ms, arrival_ms }) in intervals {
+        for (start_s, IntervalFigures { submitted_per_s, final_per_s, airtime_bytes_per_s, latency_ms, arrival_ms }) in
+            intervals
+        {
             writeln!(
                 formatter,
                 "intervals.{start_s}: submitted_per_s={submitted_per_s:.1} final_per_s={final_per_s:.1} \
-                 latency_ms.p99={:.0} arrival_ms.p99={:.0}",
-                latency_ms.p99, arrival_ms.p99
+                 airtime_bytes_per_s={airtime_bytes_per_s:.0} latency_ms.p99={:.0} arrival_ms.p50={:.0} arrival_ms.p99={:.0}",
+                latency_ms.p99, arrival_ms.p50, arrival_ms.p99
             )?;
         }
         let distributions = [

@@ -13,6 +13,8 @@ pub struct IntervalFigures {
     pub submitted_per_s: f64,
     /// The transfers that became final at both ends in the interval, per second.
     pub final_per_s: f64,
+    /// The airtime of the interval's frames in bytes, with their overhead, per second.
+    pub airtime_bytes_per_s: f64,
     /// The samples of `latency_ms` that started in the interval.
     pub latency_ms: Distribution,
     /// The samples of `arrival_ms` that started in the interval.
@@ -21,9 +23,16 @@ pub struct IntervalFigures {
 
 /// Returns the figures of each interval by its start in seconds of load, or none if the load has no phases.
 pub(super) fn compute_intervals(groups: &[&GroupAnalysis]) -> BTreeMap<String, IntervalFigures> {
-    let Some(boundaries_us) = groups.first().map(|group| &group.phase_boundaries_us).filter(|times| times.len() > 2)
-    else {
+    let Some(boundaries) = groups.first().map(|group| &group.phase_boundaries).filter(|times| times.len() > 2) else {
         return BTreeMap::new();
+    };
+    let boundaries_us = Vec::from_iter(boundaries.keys().copied());
+    let sum_airtime_bytes = |time_us| {
+        groups
+            .iter()
+            .filter_map(|group| group.phase_boundaries.range(..=time_us).next_back())
+            .map(|(_, bytes)| bytes)
+            .sum::<u64>()
     };
     let compute_interval = |bounds_us: &[u64]| {
         let range_us = bounds_us[0]..bounds_us[1];
@@ -34,6 +43,9 @@ pub(super) fn compute_intervals(groups: &[&GroupAnalysis]) -> BTreeMap<String, I
         let figures = IntervalFigures {
             submitted_per_s: compute_rate(transfers.filter(|each| range_us.contains(&each.submit_us)).count()),
             final_per_s: compute_rate(samples.filter(|sample| range_us.contains(&sample.end_us)).count()),
+            airtime_bytes_per_s: compute_rate(
+                (sum_airtime_bytes(range_us.end) - sum_airtime_bytes(range_us.start)) as usize,
+            ),
             latency_ms: Distribution::from_samples_where(started_samples.clone(), |sample| sample.is_latency),
             arrival_ms: Distribution::from_samples_where(started_samples, |sample| sample.is_arrival),
         };

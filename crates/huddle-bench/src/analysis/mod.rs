@@ -30,16 +30,17 @@ pub struct GroupAnalysis {
     timeline: Timeline,
     backlogs: Backlogs,
     checker: Checker,
-    /// The start of the load, of each of its phases, and its end.
-    phase_boundaries_us: Vec<u64>,
+    /// The group's airtime in bytes by the time of the start of the load, of each of its phases, and of its end.
+    phase_boundaries: BTreeMap<u64, u64>,
 }
 
 impl GroupAnalysis {
     /// Processes the group's next record.
     pub fn handle_record(&mut self, record: &Record) {
-        let is_boundary = matches!(record.content, Content::LoadStart | Content::PhaseBoundary);
-        if is_boundary && self.phase_boundaries_us.last() < Some(&record.time_us) {
-            self.phase_boundaries_us.push(record.time_us);
+        match record.content {
+            Content::LoadStart => _ = self.phase_boundaries.insert(record.time_us, 0),
+            Content::PhaseBoundary { airtime_bytes } => _ = self.phase_boundaries.insert(record.time_us, airtime_bytes),
+            _ => {}
         }
         self.members.handle_record(record);
         self.checker.handle_record(record, &self.members, &self.transfers);

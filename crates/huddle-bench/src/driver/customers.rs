@@ -1,18 +1,24 @@
 //! A stall's customers that hold no ledger. Each scans the stall's code, and pays from a ticket.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use huddle_engine::{EntryResult, SubmissionState, SubmissionView};
-use huddle_types::{CustomerCode, Instant};
+use huddle_engine::{EntryResult, SubmissionId, SubmissionState, SubmissionView};
+use huddle_ledger::{Proof, verify_proof_file};
+use huddle_types::{CustomerCode, Instant, PublicKey, SaleResult};
 
 use super::agenda::Action;
 use super::group::{Group, Stage};
 use super::matcher::FinalReport;
 use super::member::{Funding, Presence};
+use super::observation::UNKNOWN_NODE;
 use super::submission::create_submission_id;
 use crate::backend::{Command, NodeId};
-use crate::history::{Content, FinalTransfer};
+use crate::history::{Content, FinalTransfer, Payment, ReceiptClaim};
 use crate::scenario::FaultKind;
+use crate::sim::CachingVerifier;
+
+/// The receipts of one stall share their certificates, and often their shares.
+static RECEIPT_VERIFIER: LazyLock<CachingVerifier> = LazyLock::new(CachingVerifier::default);
 
 impl Group {
     pub(super) fn start_customer(&mut self, code: Arc<CustomerCode>) {
@@ -44,6 +50,44 @@ impl Group {
         for report in self.matcher.match_report(FinalReport { time, node, transfer, id: Some(id) }) {
             self.add_record(report.time, report.node, report.to_content());
         }
+    }
+
+    pub(super) fn handle_receipt(
+        &mut self,
+        time: Instant,
+        node: NodeId,
+        id: &SubmissionId,
+        file: Result<String, String>,
+    ) {
+        let Ok(id) = id.as_str().parse() else { return };
+        let claim = file.and_then(|file| self.read_receipt(&file));
+        self.add_record(time, node, Content::Receipt { id, claim });
+    }
+
+    /// Verifies the receipt `file` for this stall, and names its parties.
+    fn read_receipt(&self, file: &str) -> Result<ReceiptClaim, String> {
+        let genesis = &self.get_invite().expect("the founder has an invite").genesis;
+        let proof = verify_proof_file(file.as_bytes(), Some(genesis.compute_group_id()), &*RECEIPT_VERIFIER);
+        let Proof::SaleReceipt(verified) = proof.map_err(|error| error.to_string())? else {
+            return Err("it is another kind of proof".to_owned());
+        };
+        let (position, result) = match verified.result {
+            SaleResult::Applied { position, .. } | SaleResult::Repeated { position, rejection: None } => {
+                (position, EntryResult::Applied)
+            }
+            SaleResult::Rejected { position, .. } | SaleResult::Repeated { position, .. } => {
+                (position, EntryResult::Rejected)
+            }
+            SaleResult::NeverOrdered => return Err("it names no position".to_owned()),
+        };
+        let find_node = |key: &PublicKey| self.nodes_by_key.get(key).copied().unwrap_or(UNKNOWN_NODE);
+        let terms = &verified.receipt.request.terms;
+        let (payer, payee) = (find_node(terms.draws[0].source.get_key()), find_node(&genesis.founder));
+        Ok(ReceiptClaim {
+            transfer: FinalTransfer { position, result, payment: Payment { payer, payee, amount: terms.get_amount() } },
+            voters: verified.receipt.get_voters().as_slice().iter().map(find_node).collect(),
+            signers: verified.list_signers().iter().map(find_node).collect(),
+        })
     }
 
     /// Has a restarted customer wait again for the purchases that it had acknowledged.

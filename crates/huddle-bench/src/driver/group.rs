@@ -61,6 +61,8 @@ pub struct Group {
     /// Whether churn's next change of membership is a join.
     pub(super) is_join_due: bool,
     pub(super) frame_classifier: Option<FrameClassifier>,
+    /// The airtime of its frames since the start of load.
+    pub(super) airtime_bytes: u64,
     /// Whether a member was catching up when the present step began.
     pub(super) had_returning_member: bool,
     pub(super) fault_count: u32,
@@ -99,6 +101,7 @@ impl Group {
             churn_rng: create_rng("churn"),
             is_join_due: false,
             frame_classifier: None,
+            airtime_bytes: 0,
             had_returning_member: false,
             fault_count: 0,
             started_fault_counts: BTreeMap::new(),
@@ -167,7 +170,7 @@ impl Group {
     /// Stops load and churn, and wakes the members that churn put to sleep. Scheduled faults still end on time.
     pub fn stop_load(&mut self) {
         self.stage = Stage::Draining;
-        self.add_group_record(self.now, Content::PhaseBoundary);
+        self.record_phase_boundary();
         (self.joining.waiting_count, self.joining.customer_count) = (0, 0);
         self.agenda.remove_actions(|action| !matches!(action, Action::EndFault { .. }));
         for action in self.agenda.remove_actions(|action| matches!(action, Action::EndFault { is_churn: true, .. })) {
@@ -248,11 +251,11 @@ impl Group {
             Action::Join(invite) => self.join_group(invite),
             Action::StartCustomer(code) => self.start_customer(code),
             Action::SetRate(transfers_per_s) => {
-                self.add_group_record(self.now, Content::PhaseBoundary);
+                self.record_phase_boundary();
                 self.set_rate(transfers_per_s);
             }
             Action::SetChurn { hourly_ratio } => {
-                self.add_group_record(self.now, Content::PhaseBoundary);
+                self.record_phase_boundary();
                 self.set_churn(hourly_ratio);
             }
             Action::SubmitRandomTransfer => self.submit_random_transfer(),
@@ -269,6 +272,10 @@ impl Group {
             }
             Action::StartAttack(node) => self.start_attack(node),
         }
+    }
+
+    fn record_phase_boundary(&mut self) {
+        self.add_group_record(self.now, Content::PhaseBoundary { airtime_bytes: self.airtime_bytes });
     }
 
     /// Reads each member's status periodically, and at every step while it catches up after a return.

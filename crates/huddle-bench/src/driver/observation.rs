@@ -24,6 +24,7 @@ impl Group {
             Outcome::Accepted(id) => self.handle_acknowledgement(node, &id),
             Outcome::CustomerStarted => self.handle_customer_start(node),
             Outcome::Purchase(view) => self.handle_purchase(time, node, &view),
+            Outcome::Receipt(id, file) => self.handle_receipt(time, node, &id, file),
             Outcome::CustomerCode(code) => self.joining.customer_code = Some(code),
             Outcome::Invite(invite) => self.handle_invite(node, invite),
             Outcome::Prefix(LogHead { length, root }) => {
@@ -60,6 +61,7 @@ impl Group {
                 totals.frame_count += 1;
                 totals.payload_bytes += frame.payload.len() as u64;
                 totals.airtime_bytes += bytes;
+                self.airtime_bytes += bytes;
             }
         }
         if is_catching_up && control_bytes > 0 {

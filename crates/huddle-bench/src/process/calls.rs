@@ -68,7 +68,14 @@ async fn send_customer_request(
         Command::Wake => return Ok(client.wake().await.ok().and(None)),
         _ => bail!("{command:?} is not a call of a customer without a ledger"),
     };
-    Ok(Some(Outcome::from_purchase(client.wait_for_outcome(&id).await?)))
+    let view = client.wait_for_outcome(&id).await?;
+    let Some(position) = view.position else { return Ok(Some(Outcome::from_purchase(view))) };
+    record_outcome(Outcome::from_purchase(view));
+    let file = match client.export_receipt(position).await {
+        Err(huddle_api::Error::Refused(detail)) => Err(detail.code),
+        result => Ok(result?),
+    };
+    Ok(Some(Outcome::Receipt(id, file)))
 }
 
 async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<Outcome>> {
@@ -81,7 +88,8 @@ async fn send_request(client: &GroupClient, command: &Command) -> Result<Option<
         Command::Submit(id, request) => Some(Outcome::from_submission(client.submit(id, request).await?)),
         Command::CreateInvite => Some(Outcome::Invite(Box::new(client.create_invite().await?.invite.parse()?))),
         Command::CreateCustomerCode => {
-            Some(Outcome::CustomerCode(Arc::new(client.create_stall_code().await?.invite.parse()?)))
+            let view = client.create_stall_code().await?;
+            Some(Outcome::CustomerCode(Arc::new(view.invite.parse()?)))
         }
         Command::ReadStatus => Some(Outcome::Status(Box::new(client.get_status().await?))),
         Command::ReadPrefix(length) => Some(Outcome::Prefix(client.get_log_head(Some(*length)).await?)),

@@ -85,7 +85,7 @@ impl Worker {
                     self.cursor = cursor;
                     self.report_crash(error.into()).await?;
                 }
-                _ = disk_samples.tick() => {
+                _ = disk_samples.tick(), if self.process.is_some() => {
                     self.sample_disk_usage();
                     // A customer without a ledger has no stream whose end would show its exit.
                     let mut processes = self.process.iter_mut().filter(|_| self.customer.is_some());
@@ -109,6 +109,9 @@ impl Worker {
             Command::Remove => {
                 self.kill_process().await?;
                 self.harness.emulator.remove_station(self.spec.id.to_peer_id());
+                // A stall may have tens of thousands of customers in one run.
+                let directories = [&self.launch.data_directory, &self.launch.state_directory];
+                block_in_place(|| directories.into_iter().try_for_each(|path| disk::recreate_directory(path)))?;
             }
             Command::Pause => self.set_paused(true)?,
             Command::Resume => self.set_paused(false)?,

@@ -23,7 +23,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::node::{Environment, Input, Node, RadioAction};
 use self::scheduler::VoteSplitter;
-use self::verifier::CachingVerifier;
+pub(crate) use self::verifier::CachingVerifier;
 use crate::backend::{Backend, Command, NodeId, NodeSpec, Observation, ResourceUsage};
 use crate::driver::Driver;
 use crate::report::Report;

@@ -10,7 +10,7 @@ type Query = (PublicKey, Hash, Signature);
 
 /// A direct-mapped cache of verdicts. A hit needs the whole query to be equal, so no verdict differs from
 /// [`DirectVerifier`]'s.
-pub(super) struct CachingVerifier {
+pub(crate) struct CachingVerifier {
     slots: Vec<Mutex<Option<(Query, bool)>>>,
 }
 

@@ -2,7 +2,7 @@
 
 use huddle_bench::analysis::Promise::{self, *};
 use huddle_bench::backend::{NodeId, TransferId};
-use huddle_bench::history::{Content, FinalTransfer, LogEntry, Payment};
+use huddle_bench::history::{Content, FinalTransfer, LogEntry, Payment, ReceiptClaim};
 use huddle_bench::scenario::{Behavior, FaultKind};
 use huddle_engine::EntryKind::{self, Deposit, Join, Leave, Transfer};
 use huddle_engine::{EntryResult, Phase};
@@ -259,4 +259,26 @@ fn a_transfer_that_failed_in_a_dissolved_group_never_executes() {
     fail_transfer().add_log(0, &[Join, Deposit, Transfer, EntryKind::Dissolved]).assert_violation(P1, "no submission");
     fail_transfer().add_final(1, 0, 2).assert_violation(P1, "was refused");
     History::new().add_submit(0).add_final(1, 0, 2).add_record(0, refusal).assert_violation(P1, "now refused");
+}
+
+#[test]
+fn receipt_needs_the_reported_result_and_a_quorum_of_a_reported_roster() {
+    let create_history = |position, voters: &[u32], signers: &[u32]| {
+        let [voters, signers] = [voters, signers].map(|nodes| nodes.iter().copied().map(NodeId).collect());
+        let claim = Ok(ReceiptClaim { transfer: create_transfer(position), voters, signers });
+        let mut history = History::new();
+        history.add_submit(0).add_final(0, 0, 2).add_record(0, Content::Receipt { id: TransferId(0), claim });
+        history
+    };
+    let findings =
+        create_history(2, &[0, 1, 2, 3], &[0, 1, 2]).add_log(0, &[Join, Deposit, Transfer]).compute_findings();
+    assert_eq!((findings.violations, findings.audited_receipt_count), (Vec::new(), 1));
+    create_history(2, &[0, 1, 2, 3], &[0, 1, 2])
+        .add_log(0, &[Join, Deposit, Deposit])
+        .assert_violation(P1, "now holds");
+    create_history(1, &[0, 1, 2, 3], &[0, 1, 2]).assert_violation(P1, "the receipt of t0 states");
+    create_history(2, &[0, 1, 2, 3], &[0, 1, 7]).assert_violation(P4, "no quorum has signed");
+    create_history(2, &[3], &[3]).assert_violation(P3, "no member has reported the roster");
+    let receipt = Content::Receipt { id: TransferId(0), claim: Err("truncated".to_owned()) };
+    History::new().add_record(0, receipt).assert_violation(P1, "no valid receipt: truncated");
 }

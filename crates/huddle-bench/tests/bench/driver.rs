@@ -219,6 +219,8 @@ fn churn_follows_its_phases_and_each_interval_has_its_figures() {
     assert_eq!((intervals["0"].arrival_ms.count, intervals["10"].arrival_ms), (0, report.findings.arrival_ms));
     let durations_s = [("0", 10.0), ("10", 20.0), ("30", 10.0)];
     let submitted: f64 = durations_s.iter().map(|(key, duration_s)| intervals[*key].submitted_per_s * duration_s).sum();
+    let bytes: f64 = durations_s.iter().map(|(key, duration_s)| intervals[*key].airtime_bytes_per_s * duration_s).sum();
+    assert!((8.0 * bytes / 40e6 / report.airtime_ratio - 1.0).abs() < 0.02, "bytes = {bytes}: {report}");
     assert_eq!(submitted.round() as u64, report.findings.transfers.submitted);
     assert!((0.8..=1.0).contains(&(intervals["0"].final_per_s / intervals["0"].submitted_per_s)), "{intervals:?}");
 }

@@ -3,6 +3,7 @@
 mod attacks;
 mod checker;
 mod command;
+mod customers;
 mod driver;
 mod figures;
 mod history;

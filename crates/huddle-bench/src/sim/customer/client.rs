@@ -52,7 +52,12 @@ impl Client {
             };
             let group = node.get_group(code.stall.genesis.compute_group_id())?;
             let view = group.wait_for_submission(&id).await?;
+            let position = view.position;
             mailbox.outcomes.lock().push(Outcome::from_purchase(view));
+            if let Some(position) = position {
+                let file = group.export_receipt_async(position).await.map_err(|error| error.get_code().to_owned());
+                mailbox.outcomes.lock().push(Outcome::Receipt(id, file));
+            }
             Ok(())
         };
         self.calls.push((command, Box::pin(future)));
