@@ -110,6 +110,12 @@ fn saturate_amount(amount: i128) -> i64 {
     amount.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
+/// Returns whether a generation below that of one of `reports` has none.
+fn has_generation_gap(reports: &[DebtReport]) -> bool {
+    let generations = BTreeSet::from_iter(reports.iter().map(|report| usize::from(report.generation)));
+    generations.last().is_some_and(|&last| last >= generations.len())
+}
+
 struct ViewBuilder<'a> {
     debts: Debts,
     reports: &'a [DebtReport],
@@ -211,7 +217,7 @@ impl DebtsView {
         let debts = Debts::sum_groups(&Vec::from_iter(reports.iter().map(|report| report.debts.clone())));
         let mut group_ids = BTreeSet::new();
         reports.retain(|report| group_ids.insert(report.debts.group));
-        let (reports, lacks_first_group) = (&reports[..], reports.iter().all(|report| report.generation > 0));
+        let (reports, lacks_earlier_group) = (&reports[..], has_generation_gap(&reports));
         let builder = ViewBuilder { debts, reports, reader };
         let debts = &builder.debts;
         let positions = debts.positions.iter().map(|(party, position)| NetPositionView {
@@ -242,9 +248,9 @@ impl DebtsView {
         let is_undetermined = debts.copies.values().any(|(_, state)| *state == CopyState::Undetermined);
         let lacks_origin = debts.copies.keys().any(|origin| !group_ids.contains(&origin.group));
         Self {
-            is_provisional: lacks_first_group || lacks_origin || is_undetermined || reports.iter().any(is_unsettled),
+            is_provisional: lacks_earlier_group || lacks_origin || is_undetermined || reports.iter().any(is_unsettled),
             groups: groups.collect(),
-            lacks_first_group,
+            lacks_earlier_group,
             missing_account_count: debts.missing_account_count as u64,
             positions: positions.collect(),
             payments: payments.collect(),

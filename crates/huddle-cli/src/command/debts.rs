@@ -167,7 +167,7 @@ fn format_section<const COUNT: usize>(
 
 fn describe_scope(view: &DebtsView) -> Vec<String> {
     let mut lines = Vec::from_iter(view.is_provisional.then(|| "NOT FINAL: these amounts are provisional.".to_owned()));
-    if view.groups.len() > 1 || view.lacks_first_group {
+    if view.groups.len() > 1 || view.lacks_earlier_group {
         let groups = view.groups.iter().map(|group| {
             format!(
                 "\"{}\" {:.8} ({})",
@@ -178,8 +178,9 @@ fn describe_scope(view: &DebtsView) -> Vec<String> {
         });
         lines.push(format!("Summed over {}.", Vec::from_iter(groups).join(" and ")));
     }
-    lines
-        .extend(view.lacks_first_group.then(|| "The first group is absent, so its debts are not included.".to_owned()));
+    lines.extend(
+        view.lacks_earlier_group.then(|| "An earlier group is absent, so its debts are not included.".to_owned()),
+    );
     lines.extend((view.missing_account_count > 0).then(|| {
         format!(
             "INCOMPLETE: {} archived accounts are missing, so who pays whom is unknown.",

@@ -1,7 +1,7 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{Guest, MemberState, Participant, PaymentRequestView, Request};
+use huddle_engine::{Guest, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
 use super::debts::warn_if_pending_earlier;
@@ -46,7 +46,7 @@ impl RequestCommand {
 /// Record an expense that you paid; the others owe their shares unless they decline
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  huddle split 86,40 --memo Groceries\n  huddle split 30 Ann Ben Cy --weights 2,1,1\n  huddle split 45 --guest Dora"
+    after_help = "Examples:\n  huddle split 86,40 --memo Groceries\n  huddle split 30 Ann Ben Cy --weights 2,1,1\n  huddle split 45 Ann Ben --guest Dora"
 )]
 pub struct SplitCommand {
     /// The expense in major units
@@ -54,8 +54,8 @@ pub struct SplitCommand {
     total: String,
     /// The name, @id or key of each member who bears a share, you included [default: every member except customers]
     members: Vec<String>,
-    /// A person without the app who bears a share; repeat the option for several
-    #[arg(long = "guest", value_name = "NAME")]
+    /// A person without the app who bears a share beside the listed members; repeat the option for several
+    #[arg(long = "guest", value_name = "NAME", requires = "members")]
     guests: Vec<String>,
     /// The relative size of each listed member's share, and then of each guest's [default: equal]
     #[arg(long, value_delimiter = ',', requires = "members")]
@@ -67,15 +67,10 @@ pub struct SplitCommand {
 impl SplitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
-        let (total, mut participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
+        let (total, participants) = (group.parse_amount(&self.total)?, self.resolve_participants(&group).await?);
         warn_if_pending_earlier(&group, total).await?;
         if participants.is_empty() {
             group.fetch_latest_joins().await?;
-        }
-        if participants.is_empty() && !self.guests.is_empty() {
-            let members = group.client.list_accounts().await?.accounts.into_iter();
-            let open = members.filter(|member| matches!(member.state, MemberState::Voter | MemberState::Suspended));
-            participants.extend(open.map(|member| Participant { account: member.key, weight: 1 }));
         }
         let weights = self.weights.iter().skip(participants.len()).copied().chain(std::iter::repeat(1));
         let guests = Vec::from_iter(self.guests.into_iter().zip(weights).map(|(name, weight)| Guest { name, weight }));

@@ -52,7 +52,7 @@ async fn shares_of_a_killed_member_and_a_guest_count_in_the_closing_statement() 
     for _ in 0..17 {
         ann.run_line("split 4").await;
     }
-    let position = ben.run_line("split 50 --guest Eve --memo Fuel").await["position"].to_string();
+    let position = ben.run_line("split 50 Ann Ben Cy Dev --guest Eve --memo Fuel").await["position"].to_string();
     wait_for_debts(&cy, &[("Ann", 4100), ("Ben", 2300), ("Cy", -2700), ("Dev", -2700), ("Eve", -1000)], 0).await;
     cy.run_line(format!("cancel-request {position}")).await;
     ann.run_line(format!("pay-request {position}")).await;
@@ -144,6 +144,8 @@ async fn entries_that_are_entered_again_count_once_after_the_first_group_revives
         assert!(debts["carried_entries"].as_array().unwrap().iter().all(|entry| entry["counted"] == "original"));
     }
     save_statement(&old_id, "revived.json").await;
+    let debts = operator.run_command("debts new.json --json").await.expect_json(0);
+    assert_eq!((&debts["lacks_earlier_group"], &debts["is_provisional"]), (&true.into(), &true.into()));
     for files in ["stuck.json new.json", "new.json revived.json", "revived.json new.json stuck.json new.json"] {
         let debts = operator.run_command(format!("debts {files} --json")).await.expect_json(0);
         assert_eq!(read_nets(&debts), expected.into(), "{files}");

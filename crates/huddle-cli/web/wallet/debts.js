@@ -82,14 +82,14 @@ export function createDebtSections(group) {
  * @param {Debts} debts
  * @returns {string} What the amounts cover.
  */
-function describeScope({ groups, provisional_entries: entries, lacks_first_group: lacksFirstGroup }) {
+function describeScope({ groups, provisional_entries: entries, lacks_earlier_group: lacksEarlierGroup }) {
   const names = groups.map(
     (each) => `“${each.name}” ${each.group_id.slice(0, 8)}${each.is_closed ? "" : " (not closed)"}`,
   );
   const sentences = [
     entries.length > 0 && `This includes ${formatCount(entries.length, "record")} that the group has not confirmed.`,
     groups.length > 1 && `It sums ${names.join(" and ")}.`,
-    lacksFirstGroup && "This device lacks the first group, so its debts are not included.",
+    lacksEarlierGroup && "This device lacks an earlier group, so its debts are not included.",
   ];
   return sentences.filter(Boolean).join(" ") || "The group may have entries that this device has not seen.";
 }

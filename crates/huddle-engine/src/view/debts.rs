@@ -16,7 +16,7 @@ pub struct DebtsView {
     /// The groups that are summed, oldest first.
     pub groups: Vec<DebtGroupView>,
     /// Whether the groups continue one that is not among them.
-    pub lacks_first_group: bool,
+    pub lacks_earlier_group: bool,
     /// Number of archived accounts that this node has not fetched.
     pub missing_account_count: u64,
     /// They sum to zero, unless an account is missing.
