@@ -127,7 +127,8 @@ private suspend fun testDebtsAndContinuation(network: Network) {
     zoe.submitRequest("lunch", Request.Transfer(ann.getStatus().key, 700u, ""))
     val provisional = pollValue { annNode.getDebts(ann.getId()).takeIf { it.provisionalEntries.size == 1 } }
     val expected = mapOf("Ann" to 1000L, "Zoë 🎪" to -800L, "Max" to -100L, "Dora" to -100L)
-    assertEquals(true to expected, provisional.isProvisional to provisional.positions.associate { it.party.name to it.net })
+    check(provisional.isProvisional)
+    assertEquals(expected, provisional.positions.associate { it.party.name to it.net })
 
     val continuation = zoeNode.continueGroup(zoe.getId())
     assertEquals(continuation.getId(), zoeNode.continueGroup(zoe.getId()).getId())
