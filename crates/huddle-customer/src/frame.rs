@@ -1,7 +1,7 @@
 //! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
 
 use huddle_types::{
-    Epoch, ExchangeKey, PurchaseId, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint, TicketRevocation,
+    Epoch, ExchangeKey, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint, TicketRevocation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,8 +124,6 @@ pub enum Part {
 pub enum Subject {
     /// The result of a request.
     Sale(SaleId),
-    /// The result of the first request for a purchase, if there is one.
-    Purchase(PurchaseId),
     /// The status of a ticket or top-up.
     Source(SourceFingerprint),
 }

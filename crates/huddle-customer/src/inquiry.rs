@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::{
-    GroupId, Instant, PaymentSource, PurchaseId, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult,
-    SourceFingerprint, SourceStatus, StallCode,
+    GroupId, Instant, PaymentSource, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult, SourceFingerprint,
+    SourceStatus, StallCode,
 };
 
 use crate::frame::{Subject, VoterSet};
@@ -15,7 +15,6 @@ const MAX_UNVERIFIED_COUNT: usize = 8;
 
 pub(crate) enum Question {
     Sale(SaleId, SaleRequest),
-    Purchase(PurchaseId),
     Source(SourceFingerprint, PaymentSource),
 }
 
@@ -27,7 +26,6 @@ impl Question {
     pub fn get_subject(&self) -> Subject {
         match *self {
             Self::Sale(id, _) => Subject::Sale(id),
-            Self::Purchase(id) => Subject::Purchase(id),
             Self::Source(fingerprint, _) => Subject::Source(fingerprint),
         }
     }
@@ -39,7 +37,6 @@ impl Question {
     pub fn is_answered_by(&self, share: &ResultShare) -> bool {
         match self {
             Self::Sale(id, _) => share.find_answer(id).is_some(),
-            Self::Purchase(id) => share.find_answer(id).is_some(),
             Self::Source(fingerprint, _) => share.find_answer(fingerprint).is_some(),
         }
     }
@@ -134,10 +131,6 @@ impl Inquiry {
                     endorsement: None,
                 };
                 Some(Output::Answered { id: *id, result, receipt: Box::new(receipt) })
-            }
-            Question::Purchase(id) => {
-                let results = Vec::from_iter(self.shares.values().filter_map(|share| share.find_answer(id)));
-                Some(Output::PurchaseResult { id: *id, result: SaleResult::find_confirmed(&results, quorum)? })
             }
             Question::Source(fingerprint, source) => {
                 let statuses: Vec<SourceStatus> =

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
-    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, PurchaseId, ResultShare, SaleId, SaleReceipt,
-    SaleRequest, SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
+    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, ResultShare, SaleId, SaleReceipt, SaleRequest,
+    SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::frame::{Frame, Open, Part, Query, Subject};
+use crate::frame::{Frame, Open, Part, Query, Service, Subject};
 use crate::inquiry::{Inquiry, Question};
 use crate::presence::{Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
@@ -91,13 +91,6 @@ pub enum Output {
         result: SaleResult,
         /// The proof, which the caller [endorses](SaleReceipt::endorse).
         receipt: Box<SaleReceipt>,
-    },
-    /// The answer to [`Visit::query_purchase`].
-    PurchaseResult {
-        /// The purchase's id.
-        id: PurchaseId,
-        /// The result of its first request.
-        result: SaleResult,
     },
     /// The answer to [`Visit::query_source`].
     SourceStatus {
@@ -222,16 +215,6 @@ impl Visit {
         self.add_inquiry(now, Question::Source(source.compute_fingerprint(&self.group), source), false);
     }
 
-    /// Asks for the result of a purchase whose request this device has lost. If the stall has none, no answer comes.
-    pub fn query_purchase(&mut self, now: Instant, id: PurchaseId) {
-        self.add_inquiry(now, Question::Purchase(id), false);
-    }
-
-    /// Stops asking about `subject`.
-    pub fn cancel_inquiry(&mut self, subject: Subject) {
-        self.inquiries.remove(&subject);
-    }
-
     fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) {
         self.active_at = now;
         if self.inquiries.is_empty() {
@@ -289,6 +272,10 @@ impl Visit {
         let was_unheard = self.get_stall_state(now) == StallState::Unheard;
         if self.presence.handle_open(now, &open) {
             (self.active_at, self.hello) = (now, self.hello.map(|_| (now, 0)));
+        }
+        if open.service == Service::Overloaded {
+            let due_at = now + self.presence.get_expected_wait().mul_f64(self.rng.random_range(0.5..1.0));
+            self.hello = self.hello.map(|(time, attempt_count)| (time.max(due_at), attempt_count));
         }
         let is_present = self.get_stall_state(now) != StallState::Unheard;
         for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.has_shares()) {
@@ -407,6 +394,9 @@ impl Visit {
     /// Sends everything that is due in one query.
     fn send_query(&mut self, now: Instant) {
         let mut parts = Vec::new();
+        let attempt_counts = self.inquiries.values().map(|inquiry| inquiry.attempt_count);
+        let attempt_count = attempt_counts.chain(self.hello.map(|(_, count)| count)).min().unwrap_or(0);
+        let is_repeated = (1..PROMPT_ATTEMPT_COUNT).contains(&attempt_count);
         if let Some((_, attempt_count)) = self.hello.filter(|_| self.get_hello_time() <= Some(now)) {
             let due_at = now + self.draw_retry_interval(now, RETRY_INTERVAL, attempt_count + 1);
             self.hello = Some((due_at, attempt_count.saturating_add(1)));
@@ -445,7 +435,11 @@ impl Visit {
         };
         let frame = codec::encode(&self.session.seal_query(&query, self.query_count >= KEYED_QUERY_COUNT && !is_retry));
         (self.query_count, self.queried_at) = (self.query_count.saturating_add(1), now);
-        let datagrams = self.link.seal_frame(&frame, ASSUMED_DELIVERY_RATIO).expect("the parts of a query are bounded");
+        // No other voter makes up for what a sole till misses, and a few more round trips would exceed a second.
+        let is_sole_till = self.roster.as_ref().is_some_and(|roster| roster.get_voters().as_slice().len() == 1);
+        let is_copied = is_sole_till && is_repeated && self.link.get_backoff_factor(now) <= 1.0;
+        let mut seal_frame = || self.link.seal_frame(&frame, ASSUMED_DELIVERY_RATIO).expect("a query is bounded");
+        let datagrams = [seal_frame(), if is_copied { seal_frame() } else { Vec::new() }].concat();
         self.transmits
             .extend(datagrams.into_iter().map(|payload| Transmit { destination: Destination::Broadcast, payload }));
     }
@@ -480,7 +474,7 @@ impl Visit {
             (true, _) if is_overheard => ACKNOWLEDGEMENT_TIMEOUT,
             (true, _) => wait,
             (false, true) => wait / SHARE_SPREAD_DIVISOR,
-            (false, false) => wait / 3,
+            (false, false) => (wait / 3).max(inquiry.submitted_at.map_or(Duration::ZERO, |time| (now - time) / 2)),
         };
         let due_at = now + self.draw_retry_interval(now, base, attempt_count);
         let inquiry = self.inquiries.get_mut(&subject)?;

@@ -11,7 +11,7 @@ use huddle_types::{Event, EventId, Instant, Item, Nonce, Payload, VoterId, codec
 pub(crate) const CARRIER_COUNT: usize = 4;
 const MAX_QUEUED_ITEMS: usize = 256;
 /// No further item is added to a payload of this size, so that an event mostly takes one datagram.
-const FULL_PAYLOAD_BYTES: usize = 1000;
+const FULL_PAYLOAD_BYTES: usize = 1150;
 /// Each unanswered request lengthens the interval by this factor, which also spreads the requests of simultaneous joiners.
 const BACKOFF_FACTOR: f64 = 1.5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -104,8 +104,12 @@ impl ItemQueue {
         let (payload, creator) = (&event.body().payload, event.id().voter);
         let carried = self.held.extract_if(.., |held| payload.items.contains(&held.item));
         let carried_times = carried.filter(|held| held.carriers.last() == Some(&creator)).map(|held| held.due_since);
-        let cutoff = carried_times.chain(created_at.filter(|_| has_capacity(payload))).max();
-        for held in self.held.iter_mut().filter(|held| Some(held.due_since) < cutoff) {
+        let (carried_at, created_at) = (carried_times.max(), created_at.filter(|_| has_capacity(payload)));
+        // An event that waited for a lost parent is older than `created_at`, and a busy stall carried a fifth of its sales twice.
+        let is_missed = |held: &&mut HeldItem| {
+            Some(held.due_since) < carried_at.max(created_at.filter(|_| !matches!(held.item, Item::Sale(_))))
+        };
+        for held in self.held.iter_mut().filter(is_missed) {
             if held.carriers.pop_if(|next| *next == creator).is_some() {
                 held.due_since = now;
             }

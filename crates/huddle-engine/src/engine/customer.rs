@@ -103,7 +103,8 @@ impl Engine {
         }
         let items = self.call_till(|till, context| till.handle_frame(context, peer, frame)).transpose()?;
         for held in items.into_iter().flatten() {
-            match self.items.is_full() {
+            // The till limits its sale requests, and ignores the retries of those that it has passed on.
+            match self.items.is_full() && !matches!(held.item, Item::Sale(_)) {
                 true => self.increment_counter("refused_carry_requests"),
                 false => self.items.hold_item(held),
             }

@@ -23,8 +23,10 @@ use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
 use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
 
-/// New customers wait, unsigned, while a request has waited this long for its result.
-const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
+/// New customers wait, unsigned, while a request has waited this long for its result. It is a third of a default timeout.
+/// At 5 s a crowded channel collapsed: a waiting customer's queries cost more than its request, which shares an ordering.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(20);
+const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(8);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_COUNT: usize = 1024;
@@ -195,7 +197,7 @@ impl Till {
         let longest_wait = self.pending.values().map(|sale| context.now - sale.seen_at).max().unwrap_or_default();
         let service = match context.ledger.is_dissolved() {
             true => Service::Dissolved,
-            false if longest_wait > OVERLOAD_DELAY => Service::Overloaded,
+            false if longest_wait > OVERLOAD_DELAY || self.pending.len() > MAX_PENDING_COUNT / 2 => Service::Overloaded,
             false => Service::Available,
         };
         let initial_delay = context.carrier_delay * INITIAL_DELAY_COUNT * u32::from(voter_count > 1);
@@ -207,7 +209,7 @@ impl Till {
             is_quorum_present: context.is_quorum_present,
             service,
             clock_s: context.clock_s?,
-            expected_wait_ms: expected_wait.min(OVERLOAD_DELAY).as_millis() as u16,
+            expected_wait_ms: expected_wait.min(MAX_EXPECTED_WAIT).as_millis() as u16,
             unknown_sales,
         })
     }
@@ -237,7 +239,7 @@ impl Till {
         for entry in ledger.sales().iter_entries(if is_current { start } else { length }..length) {
             let IndexEntry::Sale(sale) = entry else { continue };
             let pending = self.pending.remove(&sale.id);
-            if let Some(delay) = pending.as_ref().map(|pending| (now - pending.seen_at).min(OVERLOAD_DELAY)) {
+            if let Some(delay) = pending.as_ref().map(|pending| (now - pending.seen_at).min(MAX_EXPECTED_WAIT)) {
                 self.mean_delay = Some(self.mean_delay.map_or(delay, |mean| (3 * mean + delay) / 4));
             }
             let customer =

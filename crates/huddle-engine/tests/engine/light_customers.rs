@@ -383,14 +383,13 @@ fn request_that_reaches_a_minority_later_does_not_apply_when_the_quorum_returns(
 #[test]
 fn restored_device_that_repeats_a_purchase_learns_the_first_result() {
     let mut stall = Stall::open(4);
-    let first = stall.complete_purchase(0, 100);
+    let first = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.submit_request(&first);
+    let SaleResult::Applied { position, .. } = stall.wait_for_result() else { panic!() };
     let second = stall.sign_request(&issue_ticket(1), 0, 0, 100);
     stall.submit_request(&second);
-    let SaleResult::Repeated { position, rejection: None } = stall.wait_for_result() else { panic!() };
-    let (now, id) = (stall.network.now, first.terms.compute_purchase_id(&stall.code.genesis.compute_group_id()));
-    stall.start_visit().query_purchase(now, id);
-    let expected = Output::PurchaseResult { id, result: SaleResult::Applied { position, refunded: 0 } };
-    assert_eq!((stall.wait_for(|stall| stall.outputs.pop()), stall.get_takings()), (expected, 100));
+    assert_eq!(stall.wait_for_result(), SaleResult::Repeated { position, rejection: None });
+    assert_eq!(stall.get_takings(), 100);
 }
 
 #[test]
