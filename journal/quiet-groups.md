@@ -42,6 +42,33 @@ All frames, from the tests in `huddle-bench/tests/recovery/airtime.rs`:
 A join needs about four orderings in a row: the payment, the `Resume`, the checkpoint's signatures and the newcomer's first event. It reaches its target
 only with fewer. Checkpoints whose signatures wait for the next payment would save an estimated tenth of a stall's turns, and were not built.
 
+## Idle within a block
+
+A payment is final at its slot, but the group went on until the block's end. It now stops there, unless the block has ordered something that concerns the roster or a checkpoint.
+The table has all bytes per lone payment, with 3 s of idle traffic, and p90 / p99 at both ends. Each figure is one seed of 600 payments, or of 100 among 30 voters, whose p99 is the maximum.
+
+| Voters | To the block's end | To the release |
+| --- | --- | --- |
+| 4 | 6.5, 6.5 kB; 450 / 800, 500 / 900 ms | 5.9, 6.0 kB; 550 / 950, 500 / 1,000 ms |
+| 5 | 6.3, 6.3 kB; 450 / 850, 450 / 900 ms | 6.0, 5.5 kB; 450 / 850, 450 / 850 ms |
+| 30 | 39, 39 kB; 900 / 1,350, 800 / 1,300 ms | 33, 32 kB; 1,200 / 2,350, 900 / 1,700 ms |
+
+**It lengthens the tail among 30.** The further turns used to repair the losses of the slowest receiver, which now has to pull.
+
+These were tried on top of it, on one seed of 300 and 40 payments, and not kept. Without them that seed had 5.9 kB with p99 850 ms, and 32 kB.
+
+| Option | 4 voters | 30 voters |
+| --- | --- | --- |
+| Skip turns until nine tenths of the voters are heard | 5.1 kB; p50 400 instead of 350 ms, p99 950 ms | 32 kB |
+| No turn without an event below two symbols | 5.5 kB, 950 ms | 37 kB |
+| One spare symbol per event in place of 1.5 | 5.2 kB, 750 ms; not tested with collisions, for which the 1.5 is | 33 kB |
+| No spare symbols | 5.1 kB, 1,250 ms | 33 kB |
+
+Two layers of events decide a payment, but each layer needs about half as many frames again to repair its losses. By that estimate the floor among 30 is nearer to 22 kB than to 15 kB.
+
+A sleep and wake among 30 still takes about 235 kB in 750 events. By the rules those are five orderings: the notice, its checkpoint, the payment with the `Resume`, that checkpoint, and the new voter's first event.
+Not built: sleepers that stay in the roster, and checkpoints that wake nobody. A voter's barrier in an idle group also still requests a checkpoint, where any payload would do.
+
 ## Forty stalls
 
 Timers fed the congestion. A payer repeated its clock query every 150 ms, and from the fifth on each member relayed it, so carry requests waited up to

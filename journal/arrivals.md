@@ -1,0 +1,43 @@
+# From a join or wake to the first final payment
+
+## Problem
+
+At peak load that wait was 3 to 6 s, against a limit of 3 s. All figures are from the simulator, with 75 to 80 members at 150 transfers/s, one run each.
+A trace of 15 arrivals showed two steps in series:
+
+| Step | Wake | Join |
+| --- | --- | --- |
+| The server's request for a checkpoint is ordered | 0.9 to 1.0 s | The same |
+| 14.5 kB of state and 3.9 kB of anchors arrive, in the airtime between 68% and 90% | 1.2 to 1.5 s | The same; the 8 kB of keys go during the first step |
+| The `Resume`, which needs that checkpoint, is ordered and makes the member current | 0.6 to 1.9 s | 0.7 to 1.6 s, with the `Join` and the payment |
+
+A woken member's payment was final at its payee after 0.9 s. Only the payer could not report it.
+
+## Changes
+
+| Change | Before, s | After, s |
+| --- | --- | --- |
+| A returning member signs a `Barrier` ahead of its payment | 3.4, 4.7, 2.7, 3.2, 4.6 | 2.4, 2.4, 2.7, 3.0, 2.6 |
+| A pause of 1.5 to 3 s in a busy group starts a sync at once, and not after the block timeout | 3.9 | 2.9 |
+| A newcomer takes the payee's account from its pinned roster, and sends `Join`, `Barrier` and payment before it has a ledger | 3.9, 3.3, 3.3, 4.7, 5.1, in a run with more churn | 3.0, 2.5, 2.4, 2.7, 2.3 |
+
+With all three, 100 s of `peak` with shorter sleeps had arrivals of at most 3.2 s instead of 4.2 s, and p99 latency 892 instead of 921 ms.
+
+The payment cannot be the proof itself: another device of the key can have signed the same bytes for a repeated id, long ago. A `Resume` cannot go first either. It must name a
+recent checkpoint, and it would replace the id of a voter that is still in the roster.
+
+A newcomer's early entries name the digest of an empty account, so they have no effect if the key has a history. An invented pin could name a wrong account, as it could with an invented
+checkpoint. A payee outside the pinned roster, a ticket and any request other than a transfer or a top-up still wait for the ledger.
+
+It costs one log entry per wake with a pending request, and a roster of about 37 bytes per voter for a newcomer. A host's `Barrier` also requests a checkpoint.
+
+## What is left
+
+The floor of this design is about 2.2 s, and one lost round trip or a pending checkpoint takes an arrival above 3 s. None of these was built:
+
+| Idea | Estimated gain |
+| --- | --- |
+| Query the own records as soon as the state has decoded, or send them with it | 0.2 to 0.3 s, when the checkpoint covers the payment |
+| One blob for state and anchors. The margin for loss now goes to the signatures, which the member has usually overheard. | 0.1 s |
+| Commit to the debit signatures by a hash, and fetch them later | 0.5 s; it changes the snapshot |
+| Turns yield a fifth of their airtime to one stream | 0.5 s, and about 80 ms for the payments of that second |
