@@ -110,6 +110,9 @@ const MIN_CHARGED_AIRTIME_S: f64 = 0.0015;
 const COLLISION_BACKOFF: f64 = 10.0;
 /// The recent loss exceeds its long-term mean by this much without any contention.
 const LOSS_TOLERANCE: f64 = 0.04;
+/// On a saturated channel a node reserves this multiple of its turns' recent airtime, so that its queue drains.
+const OWN_TURN_MARGIN: f64 = 1.2;
+const OWN_TURN_TIME_CONSTANT_S: f64 = 1.0;
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
 /// An instruction to send probes back to back.
@@ -152,6 +155,7 @@ pub(crate) struct ChannelEstimator {
     /// This node's own traffic in each direction, without probes.
     sent_meter: RateMeter,
     received_meter: RateMeter,
+    own_turn_meter: RateMeter,
     /// Datagrams sent to all neighbors, modulo 2^16. It starts at random so that receivers notice a restart.
     broadcast_count: u16,
     /// Decaying sums of the gossip frames sent, as if each were one datagram, and of the datagrams that they took.
@@ -211,6 +215,7 @@ impl ChannelEstimator {
             flood: FloodDetector::default(),
             scheduler: Scheduler::new(now, shares.service),
             heard: Traffic::default(),
+            own_turn_meter: RateMeter::default(),
             sent_meter: RateMeter::default(),
             received_meter: RateMeter::default(),
             // The ratio of their airtimes must be defined even if peers report no overhead.
@@ -389,6 +394,9 @@ impl ChannelEstimator {
         let airtime_s = self.compute_airtime_s(traffic);
         self.load.record_traffic(self.get_metered_class(class), traffic);
         self.monitor.iter_mut().for_each(|monitor| monitor.record_sent(datagram_bytes));
+        if class == TrafficClass::Turn {
+            self.own_turn_meter.record_traffic(traffic);
+        }
         if class != TrafficClass::Excess {
             self.sent_meter.record_traffic(traffic);
         }
@@ -517,6 +525,7 @@ impl ChannelEstimator {
         for meter in [&mut self.sent_meter, &mut self.received_meter] {
             meter.update_rate(elapsed.as_secs_f64(), OWN_TRAFFIC_TIME_CONSTANT_S);
         }
+        self.own_turn_meter.update_rate(elapsed.as_secs_f64(), OWN_TURN_TIME_CONSTANT_S);
         self.update_delivery_ratio(now);
         if self.gossip_frames.frame_count > EXPANSION_WINDOW_FRAMES {
             self.gossip_frames = self.gossip_frames * EXPANSION_DECAY;
@@ -614,8 +623,8 @@ impl ChannelEstimator {
             self.shares.turns = self.shares.turns.min(service.total - 2.0 * service.guaranteed).max(service.guaranteed);
         }
         if let Some(fair_share) = self.flood.compute_fair_share() {
-            // Twice their mean, so that the queue also drains after a long turn.
-            let own_turns = 2.0 * self.shares.turns / self.voter_count.max(1) as f64;
+            // A voter that waits for missing events takes few turns, and needs their airtime for the repair.
+            let own_turns = OWN_TURN_MARGIN * self.pooled_model.compute_airtime_s(self.own_turn_meter.get_rate());
             service.max_own = Some((fair_share - own_turns).max(fair_share * service.guaranteed / service.total));
             if self.is_voter || !self.flood.flooders().is_empty() {
                 service.max_own_messages = service.max_own_messages.min(self.flood.message_limit / 2.0);
