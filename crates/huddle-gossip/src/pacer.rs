@@ -24,6 +24,8 @@ const MAX_PERIOD: Duration = Duration::from_secs(60);
 const DEMAND_GAIN: f64 = 0.08;
 /// The least and the most period, relative to what the latest turns demand. The channel still has room at the least.
 const PERIOD_TOLERANCE: (f64, f64) = (0.82, 1.15);
+/// The least period on a contended channel, where that room would be spent on collisions of a checkpoint's long turns.
+const CONTENDED_PERIOD_TOLERANCE: f64 = 0.95;
 /// Over several hops, the turns in range are longer or shorter than the mean of all by up to this factor.
 const MULTI_HOP_TOLERANCE: f64 = 3.0;
 /// The weight of the own measurement against the neighbors' periods. It makes the voters agree.
@@ -43,12 +45,21 @@ pub(crate) struct Pacer {
     mean_demand_s: Option<f64>,
     updated_at: Instant,
     next_turn: Instant,
+    pub is_contended: bool,
     pub beacon: Option<BeaconSchedule>,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { voter_count: 1, period: MIN_PERIOD, mean_demand_s: None, updated_at: now, next_turn: now, beacon: None }
+        Self {
+            voter_count: 1,
+            period: MIN_PERIOD,
+            mean_demand_s: None,
+            updated_at: now,
+            next_turn: now,
+            is_contended: false,
+            beacon: None,
+        }
     }
 
     pub fn get_period(&self) -> Duration {
@@ -92,8 +103,9 @@ impl Pacer {
         min_interval: Duration,
         is_multi_hop: bool,
     ) {
+        let min_fraction = if self.is_contended { CONTENDED_PERIOD_TOLERANCE } else { PERIOD_TOLERANCE.0 };
         let limit_interval = |interval_s: f64| {
-            let (low, high) = (demand.mul_f64(PERIOD_TOLERANCE.0), demand.mul_f64(PERIOD_TOLERANCE.1));
+            let (low, high) = (demand.mul_f64(min_fraction), demand.mul_f64(PERIOD_TOLERANCE.1));
             interval_s.clamp(low.as_secs_f64(), high.as_secs_f64())
         };
         let mean_s = self.mean_demand_s.get_or_insert(demand.as_secs_f64());

@@ -114,6 +114,8 @@ pub struct TurnLoss {
     pub median_fraction: f64,
     /// At every receiver.
     pub collided_fraction: f64,
+    /// Whether turns follow each other closely, and regularly collide.
+    pub is_contended: bool,
 }
 
 /// An output of [`Link::poll_event`](crate::Link::poll_event).

@@ -28,6 +28,8 @@ const MAX_IDENTIFIED_FRAME_BYTES: usize = 12;
 const FRAMES_PER_IDENTITY: u32 = 32;
 /// Turns wait behind a longer datagram, and on a contended channel they then collide.
 const MAX_BROADCAST_SYMBOL_BYTES: usize = 800;
+/// Where that happens, a symbol is about as long as the interval between two turns. Its overhead is then twice as high.
+const MAX_CONTENDED_SYMBOL_BYTES: usize = 400;
 /// How many messages for one recipient, or relayed for one peer, wait for a grant.
 const MAX_QUEUED_MESSAGES: usize = 8;
 /// By this time the sender of a waiting message has retried.
@@ -148,6 +150,7 @@ impl Link {
     /// Sets the loss of the latest turns, from which the link infers contention.
     pub fn set_turn_loss(&mut self, loss: TurnLoss) {
         self.channel.turn_loss = loss;
+        self.blob_sender.set_packet_limit(loss.is_contended.then_some(MAX_CONTENDED_SYMBOL_BYTES));
     }
 
     /// Sets whether the group spans several broadcast hops. Turns then leave more airtime to members that sync.

@@ -310,7 +310,11 @@ impl Gossip {
 
     /// Returns the loss of the latest turns.
     pub fn get_turn_loss(&self) -> TurnLoss {
-        TurnLoss { median_fraction: self.typical_loss, collided_fraction: self.collisions.get_collided_fraction() }
+        TurnLoss {
+            median_fraction: self.typical_loss,
+            collided_fraction: self.collisions.get_collided_fraction(),
+            is_contended: self.pacer.is_contended,
+        }
     }
 
     /// Records how long the frames since the last call took to process.

@@ -20,6 +20,8 @@ const INITIAL_TURN_BYTES: f64 = 170.0;
 const MAX_RATIO_GROWTH: f64 = 0.25;
 /// On unicast media, a node that hears fewer of the voters pulls continuously instead of asking for repair data.
 const MIN_COPIED_FRACTION: f64 = 0.6;
+/// A node that receives less than this fraction of what the typical voter does cannot tell collisions from its loss.
+const MIN_RELATIVE_DELIVERY: f64 = 0.75;
 /// A higher loss does not add further pulls per gap.
 const MAX_PULL_LOSS: f64 = 0.75;
 /// On a shared unicast channel a joiner hears no turns, and so no round trip. With a shorter one than the airtime of this
@@ -130,6 +132,10 @@ impl Gossip {
         let mean_interval =
             self.spans_several_hops().then(|| self.neighborhood.compute_mean_interval(period)).flatten();
         let reported = mean_interval.unwrap_or(typical.get_event_interval());
+        // A weak receiver has not heard of repeated events because of its own loss.
+        let is_weak = 1.0 - self.loss.get_loss() < MIN_RELATIVE_DELIVERY * (1.0 - self.typical_loss);
+        self.pacer.is_contended =
+            self.unicast.is_none() && !is_weak && self.collisions.is_contended(self.pacer.get_event_interval());
         self.pacer.beacon = channel.beacon;
         self.pacer.update_period(now, demand, reported, min_interval.max(cpu_interval), mean_interval.is_some());
         let period = self.pacer.get_period();

@@ -66,6 +66,8 @@ impl ActiveOrder {
 /// Holds each requester's orders, and builds their symbols when the link grants a datagram.
 pub struct BlobSender {
     max_packet_bytes: usize,
+    /// The size limit of the present orders' packets, which is at most `max_packet_bytes`.
+    packet_bytes: usize,
     /// The delivery ratio for which an order is sized. A receiver that loses more asks again.
     pub(crate) delivery_ratio: f64,
     /// Oldest first.
@@ -86,6 +88,7 @@ impl BlobSender {
     pub fn new(max_packet_bytes: usize, first_index: u16) -> Self {
         Self {
             max_packet_bytes,
+            packet_bytes: max_packet_bytes,
             delivery_ratio: 1.0,
             orders: Vec::new(),
             encoders: BTreeMap::new(),
@@ -97,8 +100,18 @@ impl BlobSender {
         }
     }
 
+    /// Sets a further limit on the size of packets, unless an order is in progress: symbols of two sizes do not add up.
+    pub(crate) fn set_packet_limit(&mut self, limit_bytes: Option<usize>) {
+        let packet_bytes = self.max_packet_bytes.min(limit_bytes.unwrap_or(usize::MAX));
+        if packet_bytes != self.packet_bytes && self.orders.is_empty() {
+            self.packet_bytes = packet_bytes;
+            self.encoders.clear();
+            self.history.clear();
+        }
+    }
+
     fn get_layout(&self, blob: &Blob, is_signed: bool) -> Layout {
-        Layout::from_limit(blob.bytes.len(), self.max_packet_bytes - Symbol::get_overhead_bytes(is_signed))
+        Layout::from_limit(blob.bytes.len(), self.packet_bytes - Symbol::get_overhead_bytes(is_signed))
     }
 
     /// Returns how many symbols of `blob` the requester of `order` lacked, and how many were sent to it since.

@@ -113,6 +113,8 @@ const LOSS_TOLERANCE: f64 = 0.04;
 /// On a saturated channel a node reserves this multiple of its turns' recent airtime, so that its queue drains.
 const OWN_TURN_MARGIN: f64 = 1.2;
 const OWN_TURN_TIME_CONSTANT_S: f64 = 1.0;
+/// Other groups' idle traffic takes less of the channel than this.
+const MIN_CROWDED_FRACTION: f64 = 0.1;
 const GOSSIP_BYTES_GAIN: f64 = 1.0 / 16.0;
 
 /// An instruction to send probes back to back.
@@ -641,7 +643,7 @@ impl ChannelEstimator {
     /// Under contention more sending means more loss. So all rates fall while the loss is above its long-term mean, and collisions
     /// reduce what bursts may borrow.
     fn reduce_contention(&mut self) {
-        let TurnLoss { median_fraction, collided_fraction } = self.turn_loss;
+        let TurnLoss { median_fraction, collided_fraction, .. } = self.turn_loss;
         let factor = ((1.0 - median_fraction + LOSS_TOLERANCE) / self.delivery_ratio).clamp(0.5, 1.0).powi(2);
         let service = &mut self.shares.service;
         let min_total = self.shares.turns + service.guaranteed / 2.0;
@@ -668,11 +670,13 @@ impl ChannelEstimator {
     }
 
     pub fn get_estimate(&self, now: Instant) -> ChannelEstimate {
+        // A lone group's load peaks with its checkpoints, when it needs its repetitions most.
+        let is_crowded = self.load.foreign_fraction > MIN_CROWDED_FRACTION;
         ChannelEstimate {
             bytes_per_s: (self.slowdown * self.pooled_model.byte_time_s).recip(),
             frame_overhead_bytes: self.pooled_model.overhead_bytes + SEAL_OVERHEAD_BYTES as f64,
             airtime_share: self.shares.turns,
-            is_busy: self.scheduler.is_busy() || self.compute_offered_load() > BURST_TARGET,
+            is_busy: self.scheduler.is_busy() || is_crowded && self.compute_offered_load() > BURST_TARGET,
             beacon: self.get_beacon_schedule(now),
         }
     }
