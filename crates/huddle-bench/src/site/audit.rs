@@ -9,34 +9,43 @@ use tokio::task::JoinSet;
 
 use super::customer::Customer;
 use super::device::Device;
+use super::plan::{GroupKind, GroupPlan};
 use super::result::{CustomerResult, MemberResult};
 use super::shard::Shard;
 
-/// A shard is idle once its nodes and emulators have had no traffic for this long.
+/// A shard is idle once its nodes and emulators have had no traffic but beacons for this long.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+/// Each staff device of a closed stall sends a beacon every 4 to 8 s for good, which is up to this many per interval.
+const MAX_BEACON_COUNT: u64 = 2;
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Waits until the shard is idle, for `overtime_s` at most. Until then, a member on any shard may need it.
 pub(super) async fn wait_until_idle(shard: &Shard, devices: &[Device], emulators: &[Emulator]) {
     let deadline_s = shard.plan.scenario.get_end_s() + shard.plan.scenario.overtime_s;
-    let mut previous_count = None;
+    let is_local_stall = |group: &&GroupPlan| {
+        group.kind == GroupKind::Stall
+            && shard.placement.emulators.get(&group.channel).is_some_and(|each| each.shard == shard.index)
+    };
+    let staff_count: usize = shard.plan.groups.iter().filter(is_local_stall).map(|stall| stall.members.len()).sum();
+    let mut previous_counts = None;
     while shard.read_clock_s() < deadline_s {
-        let count = Some(count_frames(devices, emulators).await);
-        if std::mem::replace(&mut previous_count, count) == count {
+        let channel_count: u64 = emulators.iter().map(|each| each.get_statistics().radio.total.frame_count).sum();
+        let member_count = count_member_frames(shard, devices).await;
+        if previous_counts.replace((member_count, channel_count)).is_some_and(|(members, channels)| {
+            member_count == members && channel_count - channels <= MAX_BEACON_COUNT * staff_count as u64
+        }) {
             return;
         }
         tokio::time::sleep(IDLE_INTERVAL).await;
     }
 }
 
-/// Returns the number of frames that the emulators have dispatched and that the nodes' groups have sent and received.
-async fn count_frames(devices: &[Device], emulators: &[Emulator]) -> u64 {
-    let mut counts = JoinSet::new();
-    for session in devices.iter().flat_map(Device::create_sessions) {
-        counts.spawn(async move { session.count_frames().await.unwrap_or(0) });
-    }
-    let dispatched_counts = emulators.iter().map(|emulator| emulator.get_statistics().dispatched_count);
-    counts.join_all().await.into_iter().chain(dispatched_counts).sum()
+/// Returns the number of frames that the nodes have sent and received in groups other than stalls.
+async fn count_member_frames(shard: &Shard, devices: &[Device]) -> u64 {
+    let sessions = devices.iter().flat_map(Device::create_sessions);
+    let sessions = sessions.filter(|session| shard.plan.groups[session.member.group].kind != GroupKind::Stall);
+    let counts = JoinSet::from_iter(sessions.map(async |session| session.count_frames().await.unwrap_or(0)));
+    counts.join_all().await.into_iter().sum()
 }
 
 /// Returns the results of the shard's honest members, and of each customer at each of its stalls.

@@ -73,6 +73,7 @@ pub struct ShardOptions {
 
 /// What a shard's tasks share.
 pub(super) struct Shard {
+    pub index: usize,
     pub plan: Plan,
     pub placement: Placement,
     /// The groups that have a member or a possible customer on this shard.
@@ -145,7 +146,7 @@ impl Shard {
             }
         }
         let journal = Journal::open(&run_directory.join("journal.jsonl"))?;
-        Ok(Self { plan, placement, groups, journal, started_s, started_at })
+        Ok(Self { index: options.index, plan, placement, groups, journal, started_s, started_at })
     }
 
     /// Lists the stalls at which the plan has `device` buy.
