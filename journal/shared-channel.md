@@ -1,46 +1,97 @@
 # Dozens of groups on one channel
 
-**Status: a design. The figures are from prototypes with oracles in the simulator, on two seeds, or are marked as estimates.**
+Figures are from the simulator with shortened loads (15 to 60 s) on one to three seeds, so a p99 is noisy. `a / b` means two seeds. Other protocol work landed between the sections.
+[The link layer](../docs/protocol/link.md#offered-load) has the rules.
 
-## Problems
+## 1. Collisions
 
-| Symptom | Cause |
+A group inferred the load from the frames that it decoded. With contention, 20 forming kitties offered twice the channel while each saw it nearly free. `campsite` and `market` did not form
+in 180 s, and `two_peaks` collapsed for good when both groups woke (p99 100 s, nothing final).
+
+Each datagram now has a cleartext count. It is per group and device, not per device, so no state is shared between a device's groups. The steps were judged by
+the load that `campsite` offers while it forms, where 1 is the channel:
+
+| Step | Offered load | Finding |
+| --- | --- | --- |
+| Before | 1.9 to 2.4 for good | |
+| Heard traffic divided by the delivery ratio, as designed | 1.1, then 2.0 for good | One burst of answers made every frame collide. Nodes heard nothing, their shares rose 20-fold in a second, and the load reached 12. The ratio stayed at 0.44, because it has samples only when something arrives. |
+| A load factor that scales all rates, integrating or squared | 0.04 to 2.7 | Oscillates. Dropped. |
+| Counts kept for 30 s | 0.5 to 3.3 | Old gaps overstate the load for 15 s after a collapse. They are kept for 5 s. |
+| A share grows only as datagrams arrive without a gap | 0.9 to 3.7 | Shares stayed right, but each member took its group's whole share, because it heard no other member. |
+| Assume more contenders as the load exceeds 1 | 0.8 to 3.1 | It switches off as soon as it works. With a decay of 4 s it still collapsed on one seed of two. Dropped. |
+| **The count of waiting members falls only as datagrams arrive without a gap** | 0.85 to 1.2, one episode of 3 s at 2.2 | Chosen, with the share rule. |
+| No separate repetition of a collided event above a load of 0.9 | `two_peaks`: peak 0.96 instead of 1.55 | Each collision had added two frames. |
+
+| With contention | Before | After these steps |
+| --- | --- | --- |
+| `two_peaks` | No ordering | p99 3.9 s; after section 5, 2.9 s on another seed |
+| `market` with full customers | Does not form | Forms in 53 s; p99 45 s. It offers more than the channel carries. |
+| `campsite` | Does not form | Forms in 167 s, with 21 false suspensions; p99 7.8 s. After section 5, on another seed: 172 s, 14 and 3.1 s. |
+
+Cost elsewhere, p99 before and after: `steady` 0.85, 0.84; `neighbours` 0.97, 0.99; `noisy` 2.2 / 3.1 / 2.8 and 3.0 / 2.9 / 2.6; `multi_hop` 3.3 / 3.1 / 4.7 and 3.0 / 2.9 / 2.9, with formation 23 to 28 s and 25 to 39 s.
+
+**A wrong guess:** that every gap used airtime. A flooder's own queue drops most of its datagrams, and `flood` went from 34 s to no convergence. Senders with unusually long gaps, and marked flooders, now supply no samples.
+
+## 2. Customers
+
+Light customers counted as members of other groups, so each of `arena`'s stalls got 1% of the channel. Their datagrams now have a reserved hint, and their airtime comes off the target first.
+Arrival p99 fell from 16 s to 11 s on seed 1. Limiting that deduction to 30% gave 38 / 20 s, 50% gave 11.5 / 12.0 s, and 75% gave 11.4 / 10.5 s.
+
+## 3. The bitrate
+
+The transport's bitrate replaces the initial 1 Mbit/s. `camp` at 6 Mbit/s then had p99 1.3 s and arrivals within 4.0 s (one seed), against 3.7 / 24 s and 4.7 / 5.5 s.
+
+| `arena`: formation; arrival p50 | Told 4 times too much | Told 4 times too little |
+| --- | --- | --- |
+| Each group measures its own trains | 167 / 157 s; 68 / 52 s | 60 / 63 s; 27 / 39 s |
+| That, with more trains while a group has no sample | 126 / 123 s; 49 / 37 s | 51 / 55 s; 7.8 / 3.1 s |
+| **Every group measures every train, and a lossy train may refute the model** | 26 / 34 s; 2.4 / 2.3 s | 60 / 36 s; 3.9 / 2.1 s |
+
+With the right value it was 24 / 23 s and 2.8 / 1.9 s. The price is that a station needs no key to forge a train. It could also jam the channel.
+
+A train during an overload looks up to 1.45 times too fast, because collided frames overlap. Discarding such trains left a test's estimate 1.5 times too slow, and keeping them 1.3 times too fast.
+Their cross traffic is now reduced by half of the lost fraction, and they count as imprecise.
+
+## 4. Access points
+
+Stations transmitted during the access point's unacknowledged burst. Inferring the beacon from arrival times, and keeping turns and all other datagrams between the bursts, took `access_point` from
+2.1 / 2.0 s to 0.94 / 0.91 s. The two parts were not measured apart. A delay of more than 12 ms between the antenna and the process shifts the window into the next burst; no run tested that.
+
+## 5. Floods
+
+A node on a saturated channel keeps to its fair share less its turns. It withheld twice their nominal airtime, which left 0.4 to 1% of the channel for repair while a stalled voter took hardly any turns.
+
+| 13 flooders of 40, p99 in seconds | Seeds 1 to 3 |
 | --- | --- |
-| With contention, `market` has p99 over 90 s, and `campsite` does not form. | A group infers the load from the frames that it decodes. With 60 to 93% of them colliding it estimated 22% loss and a free channel, and 14 kitties each took a share of 61%. |
-| At 6 Mbit/s, `market` has p99 22 s at 15% airtime. | Probe trains are sent in proportion to a group's share, so in a crowd the estimate stays at 1 Mbit/s. |
-| A sleep and wake among 30 costs 220 to 310 kB, and a requested checkpoint 76 kB. | Each is two roster changes or two orderings of otherwise empty events. |
-| `busy_stall` has p99 6 to 14 s. | Spare repair takes the airtime that the longer period leaves for requests. |
+| Before sections 1 to 4 | 19, 9.5 |
+| After them | 22, 24, 20 |
+| Mark flooders without waiting for the mean utilization | 19, 22, 25 |
+| **Withhold 1.2 times the measured airtime of the own turns** | 11, 15, 13; as landed, 8.4, 15, 15 |
+| 0.6 times | 13, 23, 15 |
+| 1.2 times, and the early marks | 15, 19, 15 |
 
-## 1. One monitor per device
+With 26 of 80 it gives 19 s (one seed), against 34 / 36 s before and a limit of 10 s. What remains is the onset: in the first second a server queues 0.14 s of airtime for the flooders, which its radio
+sends in 5 s. Backpressure from the send queue, and a byte budget per member, are not built. An earlier prototype reached 7.7 s only with both, and with an oracle for the flooders.
 
-`ChannelMonitor` belongs to the device, and replaces each group's own estimate of foreign traffic. It sees every datagram, and gives each group and each customer the *offered load* and the bitrate.
+## 6. `contention`
 
-**Invariant: a group's share is a function of the present estimate, and no unsigned signal lowers it by more than a factor of 16.** So no state has to unwind after an overload.
+One group of 80, with sleeps of 15 s so that returns fall into 30 s of load. The limit is 1.2 s. Besides sync, the airtime of turns rises from 0.62 to 0.75 or 0.83 every few seconds, presumably
+with a checkpoint's signatures, because the period may lag the demand by 18%.
 
-On a broadcast medium each datagram gets one cleartext byte, the device's count of sent datagrams. Gaps in a neighbor's counts give its delivery ratio `d`, whether a frame faded or collided: both used airtime.
-A neighbor's last count is kept for 2 s, and a gap counts as at most 16. `d` is pooled over the last 64 gaps, of which one neighbor supplies at most an equal part. Without new gaps it keeps its value for 2 s.
-The offered load is the heard airtime divided by `d`.
+| Change, cumulative | p99, seeds 1 / 2 |
+| --- | --- |
+| Before section 1 | 1.75 on seed 1 |
+| After section 3 | 2.4 / 2.3 |
+| A lone group repeats collided events at any load | 3.2 / 1.5 |
+| The period lags by at most 5% | 2.7 / 1.04 |
+| Symbols of 400 bytes | 1.12 / 1.03. Alone, after section 4: 1.9 / 1.8 |
+| **Both only while collisions are observed** | 1.7, 1.12 and 1.8 on seeds 1, 3 and 4 |
 
-**Today's scheduler takes that load in place of the heard foreign traffic,** and so lengthens the periods. Longer periods put more payments into each ordering, which is what keeps the throughput.
-With the true ratio as an oracle, that took `campsite` with contention from 68 and 107 s to 3.9 and 5.5 s, and `market`'s collisions from 62% to 18%.
+The last row is worse than the one before it on seed 1, for a reason that was not traced. It keeps a channel without collisions from paying the overhead of short symbols. Later slot deadlines were not tried.
 
-The retry timers that the scheduler does not grant, which are the customers', are multiplied by the offered load over the target, from 1 to 16. A device that has just woken has an estimate after about 0.2 s,
-and until then uses the wait in the till's answer. Failure detectors are unchanged: they already count rounds and blocks, which stretch with the period.
+## 7. Quiet groups
 
-## 2. The transport supplies the bitrate
-
-`TransportProperties` gains an optional bitrate: the emulator's, a configured one, or the interface's multicast rate. With it, `market` at 6 Mbit/s had p99 1.8 and 1.7 s with no other change.
-
-The supplied value is only the initial estimate. Probe trains correct it in both directions, and today's saturation guard bounds it.
-
-Trains belong to the channel and not to a group. A cleartext flag marks them, so every device measures every train. A voter sends one only if it has heard none for 4 s and a random delay,
-and its estimate has too few samples or is four minutes old. That is at most 1.5% of the airtime, however many devices there are.
-
-Test a value four times too high and four times too low, with contention.
-
-## 3. Quiet groups
-
-By arithmetic, `camp` offers 0.9 sleeps/s at 150 kB, 22 kB/s of idle traffic and 11 kB/s of payments: 22% of 6 Mbit/s. So sections 1 and 2 come first, and then these, each measured alone:
+These changes were designed with the rest. [Quiet groups](quiet-groups.md) has the measurements.
 
 | Change | Expected gain | Risk |
 | --- | --- | --- |
@@ -52,40 +103,12 @@ By arithmetic, `camp` offers 0.9 sleeps/s at 150 kB, 22 kB/s of idle traffic and
 Every invited member still votes. Seven voters among 30 were 4 to 5 times cheaper, but tolerate 2 cheats in place of 9.
 Failure detection on demand failed: `ride` had p99 38 to 49 s, because the quorum was gone before anybody noticed.
 
-## 4. `busy_stall`
-
-Spare repair is computed from the period without the customers' reserve, and per event rather than per chunk. A prototype of that gave p99 3.8 and 2.4 s in place of 9.4 and 6.0 s; no spare repair gave 1.8 and 2.5 s.
-The limit of 1.5 s needs [light customers](light-customers.md), whose prototype had 1.2 to 1.3 s with repeat requests of 110 bytes and a target utilization of 80%.
-
-## Order of work
-
-1. The counter and the monitor, with a test of twice `arena`'s load and its recovery.
-2. The transport's bitrate.
-3. Spare repair and early idle, which `arena` needs too, then the other changes for quiet groups.
-
-## Review
-
-The design referee, a model, found these by argument and arithmetic, and ran nothing. The text above has the repairs, which nobody else has checked.
-
-The first draft had a *load factor* from 1 to 32. Each window multiplied it by the square root of the offered load over the target, and it stretched every timer. No prototype measured it: the oracle scaled
-the scheduler's input. The first four rows removed it.
-
-| Counterexample in the first draft | Repair |
-| --- | --- |
-| `busy_stall` offers about 74%, mostly requests and events that no timer reduces. Above the target of 68% the factor rises to 32, although the channel carries that load. | No integrator |
-| A loop with a gain of 0.5 per window oscillates once its effect takes three windows, or 0.6 s. A stretched period is longer than that. | The same |
-| Devices multiply their factors by the same value, so a newcomer at 1 never converges with a neighbor at 8. With unequal estimates they drift to 1 and 32. | Shares come from the fluid server. |
-| At 32, a silent voter is reported after 23 s, and forged gaps can cause that. The ledger's rule for suspension cannot read a local factor at all. | Failure detectors are unchanged. |
-| Among hundreds of senders few have two of 64 consecutive frames, except those that send bursts. A device that has slept sees large gaps, and one that decodes nothing sees a free channel. On unicast media every datagram to another device is a gap. | Counts last 2 s, gaps are limited, `d` is held, and the counter is for broadcast only. |
-| With a bitrate four times too low, senders keep below it, so the heard bytes never exceed it. Trains ran only without a value. | Trains always run. |
-| One train per device every four minutes takes 20% of the airtime among `camp`'s 800 devices. | One budget per channel |
-
-**Open:**
+## Open
 
 | Subject | Finding |
 | --- | --- |
-| Stability | The estimate and the periods still form a delayed loop. The oracle's runs converged, but had no estimation error. Test twice `arena`'s load with the real counter first. |
-| The target | It is 68 to 76%, and with contention latency held only up to about 50%. The oracle alone left `market` at 62 and 50 s. |
-| Fading | In a plane most neighbors are near the edge of range, so `d` may be low on an idle channel. That costs latency. The simulator has neither distances nor hidden terminals. |
-| Unsigned signals | A station with many source addresses can hold `d` at 1/16, or send false trains to every group. It could also jam the channel. |
-| Sleepers in the roster | Among 20, three sleepers and four silent voters stop the group until one returns. Today it survives six silent ones. A renewal waits for the sleepers too, and groups of up to six gain nothing. Build this only if `camp` misses its limits without it. |
+| Twice `arena`'s load | Throughput falls from 6.7 to 4.7 purchases/s on one seed, and from 6.9 to 5.4 on another. Arrivals still take 17 to 27 s at p99 after 10 s of recovery. Customers' frames take a third of the channel, and their backoff factor stays near 1, because the groups yield and so hold the load at its target. A factor that grows with the customers' own part is the next thing to try. |
+| Formation in a crowd | Slow, with false suspensions: 21 in `campsite` with contention, and 114 in `camp`, which had not converged after a drain of 30 s. Their cause was not traced. |
+| Bursts | The fragments of one answer leave at once, and several servers can send the same one. That started each traced episode of collisions. |
+| Fading | In a plane most neighbors are near the edge of range, so the delivery ratio may be low on an idle channel. The simulator has neither distances nor hidden terminals. |
+| Unsigned signals | A station with many source addresses can hold the delivery ratio at 1/16, or send false trains to every group. |

@@ -160,6 +160,28 @@ fn crowd_of_small_groups_corrects_a_supplied_bitrate_that_is_four_times_off() {
 }
 
 #[test]
+fn beacon_is_inferred_behind_an_access_point_and_not_on_a_direct_channel() {
+    for (relay_interval_ms, expected_ms) in [(205.0, Some(205)), (0.0, None)] {
+        let direct = RadioConfig { bitrate_bps: 20_000_000, latency_ms: 3.0, jitter_ms: 2.0, ..RadioConfig::default() };
+        let mut network = start_network(RadioConfig { relay_interval_ms, contention: true, ..direct }, &[20]);
+        let beacon = network.nodes[0].link.get_channel_estimate().beacon;
+        assert_eq!(beacon.map(|beacon| (beacon.interval.as_secs_f64() * 200.0).round() as u32 * 5), expected_ms);
+        // The stand-in for gossip waits for no grant, so this samples the grants of a whole interval.
+        let mut deferred_count = 0;
+        for _ in 0..205 {
+            network.run_for(0.001);
+            let is_deferred = network.call_link(0, |link, now| {
+                link.handle_timeout(now);
+                link.get_grant_time(TrafficClass::Repair) > now
+            });
+            deferred_count += usize::from(is_deferred);
+        }
+        let expected_range = if beacon.is_some() { 40..=130 } else { 0..=0 };
+        assert!(expected_range.contains(&deferred_count), "deferred_count is {deferred_count}");
+    }
+}
+
+#[test]
 fn drop_in_bitrate_is_detected_from_queueing_delay() {
     let mut network = start_network(RadioConfig::default(), &[40]);
     network.replace_radio(RadioConfig { bitrate_bps: 400_000, ..RadioConfig::default() });
