@@ -146,7 +146,7 @@ impl Visit {
         let VisitConfig { code, roster, revocations, medium, max_payload_bytes, seed, verifier } = config;
         let (group, mut rng) = (code.genesis.compute_group_id(), ChaCha20Rng::from_seed(seed));
         let session = Session::initiate(&code.exchange_key, rng.random()).filter(|_| code.verify(&*verifier));
-        Ok(Self {
+        let mut visit = Self {
             session: session.ok_or(VisitError::InvalidCode)?,
             link: CustomerLink::new(&group, max_payload_bytes, rng.random())?,
             roster: TrustedRoster::select_initial(&code, roster),
@@ -167,7 +167,11 @@ impl Visit {
             medium,
             verifier,
             rng,
-        })
+        };
+        if visit.roster.is_none() {
+            visit.handle_roster_proof(RosterProof { chain: visit.code.chain.clone(), link: None });
+        }
+        Ok(visit)
     }
 
     /// Sets the channel's bitrate, by which the retries back off. Without it they assume 1 Mbit/s.

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::text_form::define_text_form;
-use crate::{Epoch, Genesis, Hash, Price, Roster, RosterDigest, SecretKey, Signature, Verifier, VoterKeys};
+use crate::{
+    Certificate, Epoch, Genesis, Hash, Price, Roster, RosterDigest, SecretKey, Signature, Verifier, VoterKeys,
+};
 
 define_byte_array!(
     /// An X25519 public key.
@@ -26,15 +28,26 @@ pub struct StallCode {
     pub roster_digest: RosterDigest,
     /// The vendor's signature over the fields above. It is `None` in a stall without a vendor identity.
     pub signature: Option<Signature>,
+    /// The certificates from the founder to that roster, which prove themselves. If it is empty, as in a price code, a till
+    /// sends them to each new customer.
+    pub chain: Vec<Certificate>,
     /// Transport addresses of staff, for networks without broadcast.
     pub addresses: Vec<SocketAddr>,
 }
 
 impl StallCode {
-    /// Returns the code that pins `roster`, with no addresses. A vendor's stall needs `vendor_key`.
+    /// Returns the code that pins `roster`, with no chain and no addresses. A vendor's stall needs `vendor_key`.
     pub fn new(genesis: Genesis, exchange_key: ExchangeKey, roster: &Roster, vendor_key: Option<&SecretKey>) -> Self {
         let (epoch, roster_digest) = (roster.epoch, VoterKeys::from(roster).compute_digest());
-        let code = Self { genesis, exchange_key, epoch, roster_digest, signature: None, addresses: Vec::new() };
+        let code = Self {
+            genesis,
+            exchange_key,
+            epoch,
+            roster_digest,
+            signature: None,
+            chain: Vec::new(),
+            addresses: Vec::new(),
+        };
         Self { signature: vendor_key.map(|key| key.sign(&code.compute_digest())), ..code }
     }
 

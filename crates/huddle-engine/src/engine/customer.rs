@@ -61,7 +61,7 @@ impl Engine {
         if !self.has_ledger() {
             return Err(Error::NotCaughtUp);
         }
-        Ok(StallCode::new(genesis.clone(), self.till.get_exchange_key(), self.ledger.roster(), vendor_key.as_ref()))
+        Ok(self.till.create_code(&self.ledger, &self.store, vendor_key.as_ref())?)
     }
 
     /// Returns whether this device is the only member of a stall, so that its events have no receiver.

@@ -14,8 +14,8 @@ use huddle_customer::{PRESENCE_TIMEOUT, StallSecret};
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
-    Destination, Event, EventId, ExchangeKey, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId, SaleRequest,
-    SecretKey, VoterKeys, codec,
+    Destination, Event, EventId, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId, SaleRequest, SecretKey,
+    StallCode, VoterKeys, codec,
 };
 
 use self::opens::OpenQueue;
@@ -30,6 +30,8 @@ const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(8);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_COUNT: usize = 1024;
+/// Fits the certificate with which a vendor's till admits three more. A longer chain would make a QR code hard to scan.
+const MAX_CODE_CHAIN_BYTES: usize = 360;
 /// How many voters answer a `Hello` while each can speak for a quorum.
 const VOUCHING_VOTER_COUNT: usize = 2;
 /// A sole till sends a frame twice unless it has sent more than one per this interval, beyond a burst.
@@ -99,8 +101,18 @@ impl Till {
         }
     }
 
-    pub fn get_exchange_key(&self) -> ExchangeKey {
-        self.secret.get_exchange_key()
+    /// Returns the code that pins the present roster.
+    pub fn create_code(
+        &mut self,
+        ledger: &Ledger,
+        store: &Store,
+        vendor_key: Option<&SecretKey>,
+    ) -> StoreResult<StallCode> {
+        let code =
+            StallCode::new(ledger.genesis().clone(), self.secret.get_exchange_key(), ledger.roster(), vendor_key);
+        let chain = self.roster_proofs.find_proof(ledger, store, code.epoch)?.map(|proof| proof.chain);
+        let chain = chain.filter(|chain| codec::get_encoded_size(chain) <= MAX_CODE_CHAIN_BYTES);
+        Ok(StallCode { chain: chain.unwrap_or_default(), ..code })
     }
 
     /// Answers a customer's `frame`, and returns the authentic items that this voter may have to carry.

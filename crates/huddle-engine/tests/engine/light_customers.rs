@@ -263,6 +263,7 @@ fn purchases_complete_under_loss_on_each_medium_and_frame_size() {
             stall.loss_percent = 20;
             for index in 0..10 {
                 stall.roster = None;
+                stall.code.chain.retain(|_| index < 5);
                 stall.complete_purchase(index, 100);
             }
             assert!(stall.get_visit().is_idle() && stall.get_visit().poll_timeout().is_none());
@@ -270,6 +271,15 @@ fn purchases_complete_under_loss_on_each_medium_and_frame_size() {
             assert_eq!(stall.get_takings(), 1000, "{staff_count} staff, {medium:?}, {max_payload_bytes} bytes");
         }
     }
+}
+
+#[test]
+fn code_s_chain_replaces_the_roster_proof_only_if_it_verifies() {
+    let mut stall = Stall::open(4);
+    assert!(matches!(stall.start_visit().poll_output(), Some(Output::Roster(_))));
+    stall.code.chain[0].checkpoint.height += 1;
+    assert_eq!(stall.start_visit().poll_output(), None);
+    stall.complete_purchase(0, 100);
 }
 
 #[test]

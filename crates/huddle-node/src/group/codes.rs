@@ -55,7 +55,10 @@ impl Group {
         Ok(if is_with_ledger || !invite.genesis.accepts_sale_requests() {
             ScannedCode::Member(PaymentCode { invite, price })
         } else {
-            ScannedCode::Customer(CustomerCode { price, ..self.create_customer_code()? })
+            let mut code = CustomerCode { price, ..self.create_customer_code()? };
+            // A price code is shown on a phone's screen, so it must stay small.
+            code.stall.chain.retain(|_| code.price.is_none());
+            ScannedCode::Customer(code)
         })
     }
 
