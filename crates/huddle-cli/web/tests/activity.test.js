@@ -1,7 +1,7 @@
 // Each row has the true amount, party and memo.
 
 import { test } from "node:test";
-import { formGroup, openStall, waitForDialogText, waitForText } from "./devices.js";
+import { formGroup, openStallWithLedger, waitForDialogText, waitForText } from "./devices.js";
 import { clickButton, pasteCode, sendPayment, submitForm, waitForItem } from "./harness.js";
 
 test("pending rows are complete, and a pending refund counts against the payment", async (context) => {
@@ -37,7 +37,7 @@ test("an own decline has a row, and a memo that resembles a price code is shown"
 });
 
 test("another customer's top-up is listed as theirs", async (context) => {
-  const { customer, code, addDevice, issueCode } = await openStall(context);
+  const { customer, code, addDevice, issueCode } = await openStallWithLedger(context);
   const [page, other] = [await customer.openWallet(), await addDevice()];
   await other.runLine(`ticket add ${await issueCode("ticket", "10")}`);
   for (const device of [other, customer]) await device.runLine(`buy ${code} 1`);

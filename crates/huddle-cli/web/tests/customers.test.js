@@ -41,10 +41,7 @@ test("two orders of one amount get a question, two cards and two sales (bug 241)
 for (const hasPrice of [true, false]) {
   test(`a second attempt ${hasPrice ? "by price code" : "of another amount"} is not paid, beside the order that is`, async (context) => {
     const stall = await openStall(context);
-    const [page, priceCode] = [
-      await stall.customer.openWallet(),
-      await stall.till.runLine("stall price 6"),
-    ];
+    const [page, priceCode] = [await stall.customer.openWallet(), await stall.till.runLine("stall price 6")];
     await startUnansweredPurchase(stall);
     await pasteCode(page, "Pay a stall", hasPrice ? priceCode : stall.code);
     await waitForDialogText(page, "left to spend");

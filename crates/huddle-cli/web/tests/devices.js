@@ -200,11 +200,10 @@ export async function formGroup(context, names, transport) {
  * @param {TestContext} context
  * @param {string[]} ticketValues The tickets of the customer, who has not visited the stall.
  * @param {string[]} currencyOptions
- * @param {boolean} hasLedger Whether `code` makes the customer join the stall.
  * @returns {Promise<{till: Device, customer: Device, code: string, addDevice: () => Promise<Device>,
  *   issueCode: (...options: string[]) => Promise<string>}>}
  */
-export async function openStall(context, ticketValues = ["50"], currencyOptions = [], hasLedger = false) {
+export async function openStall(context, ticketValues = ["50"], currencyOptions = []) {
   const [transport, { issueCode }] = [await startRadio("--loss=0"), await createIssuer()];
   const addDevice = () => Device.createDevice(context, transport);
   const [till, customer] = [await addDevice(), await addDevice()];
@@ -214,10 +213,20 @@ export async function openStall(context, ticketValues = ["50"], currencyOptions 
   return {
     till,
     customer,
-    code: await till.runLine(`invite --stall${hasLedger ? " --with-ledger" : ""}`),
+    code: await till.runLine("invite --stall"),
     addDevice,
     issueCode,
   };
+}
+
+/**
+ * Like `openStall`, with a code that makes the customer join the stall.
+ * @param {TestContext} context
+ * @returns {ReturnType<typeof openStall>}
+ */
+export async function openStallWithLedger(context) {
+  const stall = await openStall(context);
+  return { ...stall, code: await stall.till.runLine("invite --stall --with-ledger") };
 }
 
 /**

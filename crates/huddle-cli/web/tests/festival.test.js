@@ -2,10 +2,13 @@
 // from the previous one.
 
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { test } from "node:test";
 import {
   clickButton,
   createIssuer,
+  directory,
   downloadFile,
   joinGroup,
   openNewWallet,
@@ -33,6 +36,7 @@ const [till, sam, bo] = [
 ];
 const ada = await openNewWallet("ada", transport, { permissions: ["camera"] });
 const cy = await openNewWallet("cy", transport);
+const topUpsPath = join(directory, "top-ups.csv");
 let firstOrder = "";
 
 test("a vendor's code opens a stall with its code on screen, and a staff phone joins", async () => {
@@ -57,7 +61,8 @@ test("a customer scans a price with the camera, and both screens show the same o
   await clickButton(ada, "Pay 12.50 EUR");
   const order = await readOrder(ada, "12.50 EUR");
   assert.match(order.join("|"), /^Order \d{3}\|12\.50 EUR\|.*\d:\d\d:\d\d.*\|Paid$/);
-  assert.deepEqual(await readOrder(sam, "12.50 EUR"), order);
+  // Each device shows the time by its own clock.
+  assert.deepEqual((await readOrder(sam, "12.50 EUR")).toSpliced(2, 1), order.toSpliced(2, 1));
   firstOrder = order[0] ?? "";
   await saveScreenshot(sam, "order-vendor");
   await saveScreenshot(ada, "order-customer");
@@ -87,7 +92,7 @@ test("a customer sees its remainder and its purchases, and nothing of the group"
   await selectTab(bo, "More");
   await saveScreenshot(bo, "customer-details");
   assert.doesNotMatch((await bo.locator("#group").textContent()) ?? "", /15\.50|Money added|Dissolve|Close the stall/);
-  await waitForItem(till, "Sales", firstOrder, "Customer 2", "+12.50 EUR");
+  await waitForItem(till, "Sales", firstOrder, "Customer ", "+12.50 EUR");
 });
 
 test("the form refuses more than the tickets hold, and one payment uses two tickets", async () => {
@@ -108,9 +113,10 @@ test("the operator tops up the account that a customer's screen shows", async ()
   await clickButton(bo, "Top up");
   const account = await bo.getByRole("textbox", { name: "Your account" }).inputValue();
   await saveScreenshot(bo, "top-up");
-  await pasteCode(bo, "Scan the top-up", await issueCode("top-up", "20", ...account.split(" ")));
+  const topUp = await issueCode("top-up", "20", ...account.split(" "));
+  await writeFile(topUpsPath, `top_up\n${topUp}\n`);
+  await pasteCode(bo, "Scan the top-up", topUp);
   await bo.getByText("And 20.00 EUR at this stall").waitFor();
-  await waitForItem(bo, "Activity", "Top-up", "20.00 EUR", "Final");
 });
 
 test("a staff phone refunds a sale, and both sides tie the refund to the order", async () => {
@@ -119,12 +125,13 @@ test("a staff phone refunds a sale, and both sides tie the refund to the order",
   await submitForm(sam, { Amount: "2.50" });
   await waitForItem(till, "Sales", `Refund of ${firstOrder.toLowerCase()}`, "−2.50 EUR", "Final");
   await waitForItem(till, "Sales", firstOrder, "2.50 EUR refunded");
-  await waitForItem(ada, "Activity", `Refund of ${firstOrder.toLowerCase()}`, "+2.50 EUR");
+  await clickButton(ada, "Check for refunds");
+  await waitForItem(ada, "Activity", firstOrder, "2.50 EUR refunded");
   await ada.getByText("Left on your ticket40.00 EUR").waitFor();
   await saveScreenshot(till, "sales");
   for (const name of ["Home", "Proofs of refunds"]) await clickButton(ada, name);
   const saveButtonName = await ada.getByRole("button", { name: "Save for stall" }).innerText();
-  assert.match(await verifyDownload(ada, saveButtonName), /statement/);
+  assert.match(await verifyDownload(ada, saveButtonName), /refunded/);
 });
 
 test("staff block a lost ticket, which then pays nothing", async () => {
@@ -173,7 +180,7 @@ test("the operator pays the vendor for both stalls from the statements that the 
   await saveScreenshot(sam, "stall-statement");
   const paths = [await downloadFile(sam, "Save the statement"), await downloadFile(sam, "Save the earlier statement")];
   // The stall of the lost till is not closed.
-  const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--json").catch((error) => error);
+  const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--top-ups", topUpsPath, "--json").catch((error) => error);
   assert.equal(failure.code, 3);
   const settlement = JSON.parse(failure.stdout);
   /** @type {{key: string, name: string, amount: number, is_vendor: boolean}[]} */

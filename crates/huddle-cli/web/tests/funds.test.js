@@ -70,6 +70,7 @@ test("a refund beyond the ticket's limit is shown as due at settlement", async (
     await customer.runLine(`buy ${code} 30`);
     await waitForText(page, "Left on your ticket0.00 EUR");
     await till.runLine(`refund ${await findLastPayment(customer)}`);
+    await customer.runLine("wake");
   }
   await waitForText(page, "The operator pays 30.00 EUR of them at settlement");
 });
@@ -146,6 +147,7 @@ test("two holders' proofs of refunds from one stall have different file names", 
     await holder.runLine(`ticket add ${await issueCode("ticket", "10")}`);
     await holder.runLine(`buy ${code} 4`);
     await till.runLine(`refund ${await findLastPayment(holder)}`);
+    await holder.runLine("wake");
     const page = await holder.openWallet();
     await clickButton(page, "Proofs of refunds");
     const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Save for stall").click()]);

@@ -30,6 +30,15 @@ async function createLateSale(context) {
   return { till, seller, customer, page };
 }
 
+/**
+ * @param {import("./devices.js").Device} customer
+ * @returns {Promise<boolean>} Whether its ticket has its whole value after it has asked the stall for refunds.
+ */
+async function isRefundedInFull(customer) {
+  await customer.runLine("wake");
+  return (await customer.runJson("ticket list"))[0].remaining === 5000;
+}
+
 test("the seller refunds a late sale five minutes after it has displayed the warning", async (context) => {
   const { till, seller, customer, page } = await createLateSale(context);
   await waitForDialogText(page, "This device refunds it at");
@@ -40,7 +49,7 @@ test("the seller refunds a late sale five minutes after it has displayed the war
 
   await seller.setClockOffset(REFUND_DELAY_MS + 5000);
   await waitForDialogText(page, "9.00 EUR refunded");
-  await waitUntil(async () => (await customer.runJson("ticket list"))[0].remaining === 5000);
+  await waitUntil(() => isRefundedInFull(customer));
   const { entries } = await seller.runJson("stall sales");
   await assert.rejects(seller.runLine(`stall accept ${entries.at(-1).position}`), /is refunded/);
 });
@@ -57,6 +66,7 @@ test("a late sale that staff accept is served and never refunded", async (contex
   await setTimeout(3000);
   assert.equal((await seller.runJson("status")).pending_count, 0);
   assert.deepEqual(await seller.runJson("stall late"), []);
+  await customer.runLine("wake");
   assert.equal((await customer.runJson("ticket list"))[0].remaining, 4100);
 });
 
@@ -68,5 +78,5 @@ test("the stall's screen shows a late sale until staff refund it", async (contex
   await clickButton(page, "Refund now");
   await submitForm(page);
   await page.getByText("Late, do not serve").waitFor({ state: "detached" });
-  await waitUntil(async () => (await customer.runJson("ticket list"))[0].remaining === 5000);
+  await waitUntil(() => isRefundedInFull(customer));
 });

@@ -98,7 +98,9 @@ test("staff refund an old order, and the customer spends that at another stall",
   await (await waitForItem(sam, "Sales", firstOrder, "+30.00 EUR")).click();
   await clickButton(sam, "Refund");
   await submitForm(sam, { Amount: "9" });
-  await ada.locator("#welcome").getByText("Left on your ticket9.00 EUR").waitFor();
+  await waitForItem(tacos, "Sales", "Refund of", "9.00 EUR", "Final");
+  await (await waitForItem(ada, "Your groups", "Tacos")).click();
+  await ada.locator("#balance").getByText("Left on your ticket9.00 EUR").waitFor();
   await payStall(ada, coffee, "9");
   await readOrder(ada, "9.00 EUR");
 });

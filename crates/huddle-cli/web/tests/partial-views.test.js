@@ -6,7 +6,7 @@ import { test } from "node:test";
 import {
   Device,
   formGroup,
-  openStall,
+  openStall, openStallWithLedger,
   payCode,
   showPriceCode,
   waitForDialogText,
@@ -49,7 +49,8 @@ async function suspendRequests(page, pattern, triggerRequest) {
 
 for (const variant of ["unconfirmed", "confirmed", "lost"]) {
   test(`a reopened stall's form checks a purchase at the old stall that is ${variant}`, async (context) => {
-    const { till, customer, code, addDevice } = await openStall(context);
+    // Only a customer that joins the stall has a store to lose.
+    const { till, customer, code, addDevice } = await (variant === "lost" ? openStallWithLedger : openStall)(context);
     const staff = await addDevice();
     await staff.runLine(`join ${await till.runLine("invite")} --name=Sam`);
     if (variant !== "confirmed") await customer.runLine(`buy ${code} 9`);
@@ -62,7 +63,7 @@ for (const variant of ["unconfirmed", "confirmed", "lost"]) {
     if (variant === "confirmed") await payCode(page, code, "9").then(() => readOrder(page, "9.00 EUR"));
     await till.killNode();
     await staff.runLine("stall reopen");
-    const newCode = await staff.runLine("invite --stall");
+    const newCode = await staff.runLine(`invite --stall${variant === "lost" ? " --with-ledger" : ""}`);
     await payCode(page, newCode, "9");
     if (variant !== "confirmed") {
       await waitForDialogText(page, variant === "lost" ? "cannot tell whether" : "at this vendor’s other stall");
@@ -157,7 +158,7 @@ test("the statement dialog offers deleted stalls and the stalls before them", as
 
 for (const variant of ["in range", "out of range", "with only a proof of a refund"]) {
   test(`staff that left the earlier stall get no stale statement without a notice, ${variant}`, async (context) => {
-    const { till, customer: staff, code, addDevice, issueCode } = await openStall(context);
+    const { till, customer: staff, code, addDevice, issueCode } = await openStallWithLedger(context);
     const { position } = await staff.runJson(`buy ${code} 3`);
     await till.runLine(`refund ${position} 1`);
     await waitUntil(async () => (await staff.runJson("ticket list"))[0].remaining === 4800);

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
   formGroup,
-  openStall,
+  openStall, openStallWithLedger,
   payCode,
   showPriceCode,
   startUnansweredPurchase,
@@ -120,7 +120,7 @@ test("a purchase whose response was lost is named by the next form", async (cont
 
 for (const secondAmount of ["5", "6"]) {
   test(`a retry of ${secondAmount}.00 ends in the card of the order that was paid`, async (context) => {
-    const { till, customer, code } = await openStall(context);
+    const { till, customer, code } = await openStallWithLedger(context);
     const page = await customer.openWallet();
     await startUnansweredPurchase(till, customer, code, "5");
     await payCode(page, code, secondAmount);
@@ -161,7 +161,7 @@ test("a price code that was not paid does not show an earlier order's card", asy
 });
 
 test("repeating a pending purchase wakes the node", async (context) => {
-  const { till, customer, code } = await openStall(context);
+  const { till, customer, code } = await openStallWithLedger(context);
   const page = await customer.openWallet();
   await startUnansweredPurchase(till, customer, code, "5");
   await customer.runLine("sleep");
@@ -241,8 +241,8 @@ test("a restored device that has not caught up asks before it pays", async (cont
  * @returns {Promise<{till: Device, customer: Device, priceCode: string, page: Page}>}
  */
 async function openPaidCodeAfterDeletion(context) {
-  const { till, customer, code } = await openStall(context);
-  const priceCode = await till.runLine("stall price 8");
+  const { till, customer, code } = await openStallWithLedger(context);
+  const priceCode = await till.runLine("stall price 8 --with-ledger");
   for (const line of [`buy ${priceCode} 8`, `buy ${code} 2`, "leave", "delete --discard-records"])
     await customer.runLine(line);
   const page = await customer.openWallet();
@@ -335,7 +335,7 @@ for (const hasPrice of [true, false]) {
 }
 
 test("a wiped store asks while the stall is out of range, before and after it starts joining", async (context) => {
-  const { till, customer, code } = await openStall(context);
+  const { till, customer, code } = await openStallWithLedger(context);
   await payWithLostResponse(customer, code);
   await customer.killNode();
   await rm(`${customer.dataDirectory}/groups`, { recursive: true });

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import {
   findLastPayment,
   formGroup,
-  openStall,
+  openStall, openStallWithLedger,
   payCode,
   showPriceCode,
   startUnansweredPurchase,
@@ -77,7 +77,7 @@ test("Home says that an unanswered purchase holds its value, until the till answ
 });
 
 test("a customer that was away during a refund gets it from the staff of the reopened stall", async (context) => {
-  const { till, customer, code, addDevice } = await openStall(context);
+  const { till, customer, code, addDevice } = await openStallWithLedger(context);
   const [staff, page] = [await addDevice(), await customer.openWallet()];
   await staff.runLine(`join ${await till.runLine("invite")} --name=Sam`);
   await payCode(page, code, "10");
@@ -89,7 +89,7 @@ test("a customer that was away during a refund gets it from the staff of the reo
   const { groups } = await staff.runJson("groups");
   const reopened = groups.find((/** @type {{stall: {previous_group?: string}}} */ { stall }) => stall.previous_group);
   customer.isIsolated = false;
-  await payCode(page, await staff.runLine(`invite --stall --group=${reopened.group_id}`), "1");
+  await payCode(page, await staff.runLine(`invite --stall --with-ledger --group=${reopened.group_id}`), "1");
   await waitForText(page, "Left on your ticket43.00 EUR");
 });
 
