@@ -131,7 +131,7 @@ test("a staff phone refunds a sale, and both sides tie the refund to the order",
   await saveScreenshot(till, "sales");
   for (const name of ["Home", "Proofs of refunds"]) await clickButton(ada, name);
   const saveButtonName = await ada.getByRole("button", { name: "Save for stall" }).innerText();
-  assert.match(await verifyDownload(ada, saveButtonName), /refunded/);
+  assert.match(await verifyDownload(ada, saveButtonName), /2\.50 EUR REFUNDED/);
 });
 
 test("staff block a lost ticket, which then pays nothing", async () => {
@@ -180,7 +180,9 @@ test("the operator pays the vendor for both stalls from the statements that the 
   await saveScreenshot(sam, "stall-statement");
   const paths = [await downloadFile(sam, "Save the statement"), await downloadFile(sam, "Save the earlier statement")];
   // The stall of the lost till is not closed.
-  const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--top-ups", topUpsPath, "--json").catch((error) => error);
+  const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--top-ups", topUpsPath, "--json").catch(
+    (error) => error,
+  );
   assert.equal(failure.code, 3);
   const settlement = JSON.parse(failure.stdout);
   /** @type {{key: string, name: string, amount: number, is_vendor: boolean}[]} */

@@ -6,7 +6,8 @@ import { test } from "node:test";
 import {
   Device,
   formGroup,
-  openStall, openStallWithLedger,
+  openStall,
+  openStallWithLedger,
   payCode,
   showPriceCode,
   waitForDialogText,

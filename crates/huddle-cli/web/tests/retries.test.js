@@ -6,7 +6,8 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
   formGroup,
-  openStall, openStallWithLedger,
+  openStall,
+  openStallWithLedger,
   payCode,
   showPriceCode,
   startUnansweredPurchase,

@@ -5,7 +5,8 @@ import { test } from "node:test";
 import {
   findLastPayment,
   formGroup,
-  openStall, openStallWithLedger,
+  openStall,
+  openStallWithLedger,
   payCode,
   showPriceCode,
   startUnansweredPurchase,
