@@ -143,3 +143,17 @@ impl RepairRate {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_events_get_no_spare_symbols() {
+        for (chunk_count, expected_ratio) in [(1.0, MAX_SPARE_RATIO), (7.0, 0.6)] {
+            let mut rate = RepairRate { ratio: 0.6, ..RepairRate::default() };
+            rate.use_spare_airtime(10_000.0, chunk_count * Repair::CHUNK_BYTES as f64);
+            assert_eq!(rate.ratio, expected_ratio);
+        }
+    }
+}

@@ -29,9 +29,9 @@ fn assert_at_most(byte_count: u64, limit: u64) {
 }
 
 #[test]
-fn a_lone_payment_among_30_voters_takes_at_most_52_kb() {
+fn a_lone_payment_among_30_voters_takes_at_most_37_kb() {
     let mut group = TestGroup::form(30, 0.0, 1);
-    assert_at_most(group.measure_mean_bytes(29, |group, index| group.assert_payment_within(3.0, 1 + index)), 52_000);
+    assert_at_most(group.measure_mean_bytes(29, |group, index| group.assert_payment_within(3.0, 1 + index)), 37_000);
 }
 
 #[test]
