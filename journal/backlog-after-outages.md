@@ -13,7 +13,8 @@ that their grant for messages kept receding.
 A link derives its delivery ratio from the count in each neighbor's reports. It ignored only gaps above 1,024 datagrams, which is about four minutes. So after any shorter absence the ratio fell
 to 0.25, for over 15 s. The returning node then overrated all traffic, took honest voters for flooders and the channel for saturated, and left itself almost no airtime.
 
-An outage lies within one interval between reports. So the first interval with less than half of the usual ratio is now ignored, and further ones count.
+An outage lies within one interval between reports. So the first interval with less than half of the usual ratio is now ignored if it lasts 3 s, and further ones count.
+Without that duration, a mesh of 48 with small frames formed in 34 to 69 s instead of 21 to 24 s; with it, in 21 to 23 s.
 
 | 26 cut off for 40 s | Before | After |
 | --- | --- | --- |

@@ -15,6 +15,8 @@ const DELIVERY_WINDOW_FRAMES: f64 = 200.0;
 const MIN_DELIVERY_FRAMES: f64 = 8.0;
 /// More datagrams than this between two reports mean a restart, an outage or a replay.
 const MAX_REPORT_GAP_FRAMES: u16 = 1024;
+/// Between reports that are closer together, a burst of loss is from a full queue, and fragments must allow for it.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// More than jitter and an access point's beacon interval explain.
 const MAX_QUEUE_DELAY_MS: i16 = 350;
 /// Longer than a receiver takes to drain its socket after a pause.
@@ -106,7 +108,8 @@ impl ReportHistory {
         let is_lossy = 2.0 * f64::from(heard_count) < expected_count;
         // An outage of any length lies within one interval. As loss, it would make a returning node overrate all traffic, and
         // take honest voters for flooders.
-        if std::mem::replace(&mut self.was_interval_lossy, is_lossy) || !is_lossy {
+        let is_long = self.queue_delay.is_some_and(|(previous_at, _)| now - previous_at >= MIN_OUTAGE_DURATION);
+        if std::mem::replace(&mut self.was_interval_lossy, is_lossy) || !(is_lossy && is_long) {
             let decay = DELIVERY_WINDOW_FRAMES / (DELIVERY_WINDOW_FRAMES + f64::from(gap_count));
             self.sent_sum = self.sent_sum * decay + f64::from(gap_count);
             self.heard_sum = self.heard_sum * decay + f64::from(heard_count);
