@@ -108,9 +108,9 @@ impl Engine {
             && !self.check_timer(Some(turn_time))
     }
 
-    pub(super) fn handle_gossip_frame(&mut self, peer: PeerId, frame: &[u8]) {
+    pub(super) fn handle_gossip_frame(&mut self, arrival_time: Instant, peer: PeerId, frame: &[u8]) {
         self.handle_open_group_traffic();
-        self.gossip.handle_frame(self.now, peer, frame);
+        self.gossip.handle_frame(arrival_time, peer, frame);
         self.catch_up.handle_frame(self.now, peer, self.gossip.hears_few_voters());
         self.creator.is_rule_stale = true;
     }

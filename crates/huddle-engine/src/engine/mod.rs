@@ -1,6 +1,7 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
 mod admission;
+mod arrivals;
 mod attestation;
 mod barrier;
 mod beacon;
@@ -108,6 +109,7 @@ pub struct Engine {
     progress: Progress,
     barriers: barrier::Barriers,
     certification: statements::Certification,
+    arrivals: arrivals::Arrivals,
     commits: commits::Commits,
     contact: catch_up::Contact,
     creator: creation::Creator,
@@ -147,6 +149,7 @@ impl Engine {
             if now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
                 // Another group's datagram can only postpone what is due.
                 self.has_input = self.link.handle_datagram(now, source, datagram) || had_input;
+                self.arrivals.collect_events(now, &mut self.link);
             }
         }
     }
@@ -261,12 +264,14 @@ impl Engine {
         self.link.set_relayed(self.gossip.has_relays());
         self.link.set_forkers(self.gossip.list_forker_peers());
         self.gossip.set_congestion(self.link.is_saturated(), self.link.get_flooders());
-        while let Some(event) = self.link.poll_event() {
+        while let Some((arrival_time, event)) =
+            self.arrivals.poll_event(self.now, Self::MAX_RECEIVE_DELAY, &mut self.link)
+        {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
             self.end_initial_idle();
             self.pending_pool.record_neighbor();
             self.retain_reported_statement();
-            self.handle_link_event(event)?;
+            self.handle_link_event(arrival_time, event)?;
             self.handle_catch_up_outputs()?;
         }
         self.order_received_events()?;
@@ -331,9 +336,9 @@ impl Engine {
         self.set_deadline(hook_deadline.flatten());
     }
 
-    fn handle_link_event(&mut self, event: LinkEvent) -> StoreResult<()> {
+    fn handle_link_event(&mut self, arrival_time: Instant, event: LinkEvent) -> StoreResult<()> {
         match event {
-            LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(peer, &frame),
+            LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(arrival_time, peer, &frame),
             LinkEvent::Symbol { peer, symbol } => {
                 self.call_catch_up(|catch_up, context| catch_up.handle_symbol(context, peer, &symbol))?
             }

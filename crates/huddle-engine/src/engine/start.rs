@@ -200,6 +200,7 @@ impl Engine {
             fault: None,
             is_idle_since_start: true,
             has_input: false,
+            arrivals: Default::default(),
             deadline: None,
             notifications: VecDeque::new(),
             counters: BTreeMap::new(),
