@@ -14,8 +14,8 @@ use std::time::Duration;
 use huddle_ledger::{Ledger, affects_debts};
 use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
-    Account, AccountId, Entries, Hash, Instant, Item, Nonce, Operation, Payload, PublicKey, SecretKey, SignedEntries,
-    Verifier, codec,
+    Account, AccountId, ChannelEstimate, Entries, Hash, Instant, Item, Nonce, Operation, Payload, PublicKey, SecretKey,
+    SignedEntries, Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,9 @@ const SUMMARY_INTERVAL: Duration = STALL_TIMEOUT;
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
 /// All neighbors together use at most the inverse of this as a part of the group's airtime.
 const AIRTIME_DIVISOR: u32 = 10;
+/// Above this many neighbors that part shrinks in proportion. Half of a large group then keeps the channel free for the
+/// events that it must exchange when the partition heals.
+const MAX_SMALL_NEIGHBOR_COUNT: u32 = 8;
 
 /// What the holders of pending entries tell each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,8 +74,8 @@ pub(crate) struct PendingPool {
     reply_at: Option<Instant>,
     summary_at: Instant,
     has_neighbor: bool,
-    /// The end of the airtime that the last message has used up.
-    quiet_until: Instant,
+    /// The time and the size of the last message. The wait that it causes shrinks when the neighbors leave.
+    last_sent: (Instant, u32),
     /// Since when this node can order items, and the runs that it has submitted since.
     submission: Option<(Instant, BTreeSet<(AccountId, Nonce)>)>,
 }
@@ -85,6 +88,14 @@ fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
 /// A draw would hold ticket value, and a purchase has a deadline.
 fn can_share(operation: &Operation) -> bool {
     !matches!(operation, Operation::Purchase(_) | Operation::PurchaseRefund(_)) && operation.get_draws().is_empty()
+}
+
+/// Returns the time for which each sent byte keeps this node quiet. `member_count` includes this node.
+pub(crate) fn compute_byte_interval(channel: &ChannelEstimate, member_count: u32, is_broadcast: bool) -> Duration {
+    let copy_count = if is_broadcast { 1 } else { member_count };
+    let divisor = AIRTIME_DIVISOR * member_count.div_ceil(MAX_SMALL_NEIGHBOR_COUNT);
+    let bytes_per_s = (channel.bytes_per_s * channel.airtime_share).max(1.0) / f64::from(divisor);
+    Duration::from_secs_f64(f64::from(member_count) * f64::from(copy_count) / bytes_per_s)
 }
 
 /// Returns the head after the entries of `run` that execute at `head`.
@@ -229,7 +240,7 @@ impl PendingPool {
         }
     }
 
-    /// Returns the message that is due. `byte_interval` is the time per byte if all neighbors shared the group's airtime.
+    /// Returns the message that is due. `byte_interval` is from [`compute_byte_interval`].
     pub fn poll_message(
         &mut self,
         now: Instant,
@@ -240,7 +251,7 @@ impl PendingPool {
         if quorum == QuorumState::Ordering {
             (self.requested, self.is_behind, self.reply_at) = Default::default();
         }
-        if self.poll_timeout(quorum).is_none_or(|time| time > now) {
+        if self.poll_timeout(quorum, byte_interval).is_none_or(|time| time > now) {
             return None;
         }
         let mut runs = Vec::new();
@@ -258,7 +269,7 @@ impl PendingPool {
         } else {
             PendingMessage::Runs(Some(runs).filter(|runs| !runs.is_empty())?)
         };
-        self.quiet_until = now + byte_interval * AIRTIME_DIVISOR * codec::get_encoded_size(&message) as u32;
+        self.last_sent = (now, codec::get_encoded_size(&message) as u32);
         Some(message)
     }
 
@@ -267,8 +278,13 @@ impl PendingPool {
     }
 
     /// Returns when to call [`Self::poll_message`].
-    pub fn poll_timeout(&self, quorum: QuorumState) -> Option<Instant> {
-        self.reply_at.into_iter().chain(self.get_summary_time(quorum)).min().map(|time| time.max(self.quiet_until))
+    pub fn poll_timeout(&self, quorum: QuorumState, byte_interval: Duration) -> Option<Instant> {
+        let (sent_at, byte_count) = self.last_sent;
+        self.reply_at
+            .into_iter()
+            .chain(self.get_summary_time(quorum))
+            .min()
+            .map(|time| time.max(sent_at + byte_interval * byte_count))
     }
 
     /// Returns the runs that this node should put into an event now, and when the next is due. `get_delay` returns how long

@@ -1,7 +1,6 @@
 //! Payment requests, split expenses and refunds, and their exchange while the group has no quorum.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use huddle_ledger::{PrepareError, build_expense, split_expense};
 use huddle_link::Recipient;
@@ -11,7 +10,7 @@ use super::Engine;
 use super::requests::Unprepared;
 use crate::carry::is_event_live;
 use crate::message::{Message, PendingMessage};
-use crate::pending_pool::QuorumState;
+use crate::pending_pool::{QuorumState, compute_byte_interval};
 use crate::presence::STALL_TIMEOUT;
 use crate::{Error, Participant, Result};
 
@@ -162,16 +161,13 @@ impl Engine {
             self.pending_pool.add_own_entries(&self.ledger, &self.outbox, account, &self.secret_key);
         }
         self.save_pending_entries();
-        let member_count = self.link.count_members() as u32;
-        let copy_count = if self.link.is_broadcast() { 1 } else { member_count };
-        let channel = self.link.get_channel_estimate();
-        let group_bytes_per_s = (channel.bytes_per_s * channel.airtime_share).max(1.0);
-        let byte_interval = Duration::from_secs_f64(f64::from(member_count * copy_count) / group_bytes_per_s);
+        let (channel, member_count) = (self.link.get_channel_estimate(), self.link.count_members() as u32);
+        let byte_interval = compute_byte_interval(&channel, member_count, self.link.is_broadcast());
         if let Some(message) = self.pending_pool.poll_message(self.now, &self.ledger, quorum, byte_interval) {
             self.increment_counter("sent_pending_messages");
             self.send_message(Recipient::Neighbors, &Message::Pending(message));
         }
-        self.set_deadline(self.pending_pool.poll_timeout(quorum));
+        self.set_deadline(self.pending_pool.poll_timeout(quorum, byte_interval));
         self.submit_pending_entries();
     }
 
