@@ -157,7 +157,8 @@ fn neighbor_without_a_vote_keeps_64_entries_of_an_account() {
     (0..70).for_each(|index| network.submit_expense(author, &index.to_string()));
     network.run_with_awake_devices(&[author, holder], 6 * STEP);
     let counts = [author, holder].map(|index| read_debts(&network.devices[index].engine).provisional_entries.len());
-    assert_eq!(counts, [70, 64]);
+    // One of the 64 is the author's `Resume`, if it was signed first.
+    assert!(matches!(counts, [70, 63 | 64]), "{counts:?}");
 }
 
 #[test]
