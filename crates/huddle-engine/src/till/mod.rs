@@ -30,8 +30,8 @@ const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(8);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_COUNT: usize = 1024;
-/// Fits the certificate with which a vendor's till admits three more. A longer chain would make a QR code hard to scan.
-const MAX_CODE_CHAIN_BYTES: usize = 360;
+/// Fits one certificate of four voters. A longer chain would make a QR code hard to scan.
+const MAX_CODE_CHAIN_BYTES: usize = 540;
 /// How many voters answer a `Hello` while each can speak for a quorum.
 const VOUCHING_VOTER_COUNT: usize = 2;
 /// A sole till sends a frame twice unless it has sent more than one per this interval, beyond a burst.
