@@ -12,6 +12,7 @@ mod debts;
 mod engine;
 mod error;
 mod failure_store;
+mod freshness;
 mod late_sales;
 mod log_replication;
 pub mod message;

@@ -66,7 +66,7 @@ impl Engine {
     pub(super) fn is_unattested(&self) -> bool {
         !(self.signer.is_verified()
             || self.recovery.is_fresh
-            || self.recovery.has_ordered_entry
+            || self.recovery.proof.has_ordered_entry()
             || self.recovery.attestation.is_complete
             || self.ledger.is_dissolved()
             || self.find_own_account_state().is_some_and(|account| account.is_expelled()))

@@ -100,7 +100,7 @@ impl Engine {
     /// Starts a proof for the requested barriers unless one is running, and returns the last barrier that it covers.
     fn start_barrier_proof(&mut self) -> u64 {
         if self.barriers.last_covered.is_none() {
-            self.recovery.restart_proof();
+            self.recovery.proof = Default::default();
             (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
         }
         *self.barriers.last_covered.get_or_insert(self.barriers.last_requested)
@@ -108,7 +108,7 @@ impl Engine {
 
     /// Returns whether this node waits for the order to show that its ledger is recent.
     pub(super) fn needs_freshness_proof(&self) -> bool {
-        (!self.recovery.is_fresh || self.barriers.last_covered.is_some()) && !self.recovery.has_ordered_entry
+        (!self.recovery.is_fresh || self.barriers.last_covered.is_some()) && !self.recovery.proof.has_ordered_entry()
     }
 
     /// Requests barriers until the order shows that the device which replaced this one is live or silent. Silence is

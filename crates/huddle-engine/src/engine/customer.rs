@@ -230,7 +230,7 @@ impl Engine {
         if self.needs_freshness_proof() && !is_pending && !self.is_account_closed() {
             let barrier = Operation::Barrier { salt: self.rng.random() };
             if self.recovery.is_fresh {
-                self.recovery.salted_entry = Some(barrier.clone());
+                self.recovery.proof.record_salted_entry(barrier.clone());
             } else {
                 self.register_salted_entry(&barrier);
             }

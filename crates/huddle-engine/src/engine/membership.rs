@@ -300,7 +300,7 @@ impl Engine {
         }
         let result = self.ledger.check_join(&self.key, &join.admission);
         let is_premature = result == Err(Rejection::InvalidInvite) && self.may_lack_host(&join.admission);
-        let is_fresh = self.recovery.is_fresh || self.recovery.has_ordered_entry;
+        let is_fresh = self.recovery.is_fresh || self.recovery.proof.has_ordered_entry();
         // Requests between two leaves need the join between them.
         let must_reopen = !self.local.is_leaving || self.outbox.iter_unassigned().next().is_some();
         match if is_premature { Ok(()) } else { result } {

@@ -7,6 +7,7 @@ use super::Engine;
 use super::attestation::Attestation;
 use super::signing::REDONE_END_NONCE;
 use crate::Notification;
+use crate::freshness::FreshnessProof;
 
 #[derive(Default)]
 pub(super) struct Recovery {
@@ -16,35 +17,12 @@ pub(super) struct Recovery {
     pub is_fresh: bool,
     /// The length of the group's log, as peers state it.
     target_length: Option<u64>,
-    /// The first own event since the latest proof of freshness started.
-    barrier: Option<EventId>,
-    /// The latest salted entry since then, and whether one is ordered.
-    pub salted_entry: Option<Operation>,
-    pub has_ordered_entry: bool,
-    /// A `Barrier` since then that precedes `salted_entry`, and so is ordered sooner.
-    earlier_barrier: Option<Operation>,
+    /// The proof for `is_fresh`, and afterwards for the barriers that clients request.
+    pub proof: FreshnessProof,
     pub attestation: Attestation,
     /// The nonce after the entries of an event that was taken from the rollback counter, if the outbox lacked them.
     /// It is stored until the node is current.
     pub redone_end_nonce: Option<huddle_types::Nonce>,
-}
-
-impl Recovery {
-    /// Makes [`Engine::check_freshness`] ignore what this node has signed so far.
-    pub fn restart_proof(&mut self) {
-        (self.barrier, self.salted_entry, self.earlier_barrier, self.has_ordered_entry) = Default::default();
-    }
-
-    /// Records that this run has just created `operation` with a random salt.
-    pub fn record_salted_entry(&mut self, operation: Operation) {
-        let previous = self.salted_entry.replace(operation).filter(|entry| matches!(entry, Operation::Barrier { .. }));
-        self.earlier_barrier = self.earlier_barrier.take().or(previous);
-    }
-
-    /// Records that `operation` of this node's account is ordered.
-    pub fn record_ordered_entry(&mut self, operation: &Operation) {
-        self.has_ordered_entry |= self.salted_entry.iter().chain(&self.earlier_barrier).any(|entry| entry == operation);
-    }
 }
 
 impl Engine {
@@ -121,7 +99,7 @@ impl Engine {
             self.start_catch_up();
         }
         let has_reached_target = self.recovery.target_length.is_some_and(|target| self.ledger.log().length() >= target);
-        let has_reached_target = has_reached_target || self.recovery.has_ordered_entry;
+        let has_reached_target = has_reached_target || self.recovery.proof.has_ordered_entry();
         if !self.recovery.is_ready && (has_reached_target || self.creator.voter.is_some() || self.ledger.is_closed()) {
             self.become_ready();
         }
@@ -154,12 +132,11 @@ impl Engine {
     /// Returns whether the order holds something that this node signed after the proof started, or can hold nothing more
     /// for this account.
     pub(super) fn check_freshness(&mut self) -> bool {
-        if self.recovery.has_ordered_entry || self.ledger.is_dissolved() || self.is_closed_nonvoter() {
+        if self.recovery.proof.has_ordered_entry() || self.ledger.is_dissolved() || self.is_closed_nonvoter() {
             return true;
         }
         let Some(next_event) = self.create_barrier() else { return false };
-        self.recovery.barrier.take_if(|barrier| barrier.voter != next_event.voter);
-        let barrier = *self.recovery.barrier.get_or_insert(next_event);
+        let barrier = self.recovery.proof.select_event(next_event);
         self.is_sole_voter() || self.check_barrier(barrier)
     }
 
@@ -171,7 +148,7 @@ impl Engine {
 
     /// Returns whether this node, which has no voter id, can become current only through another salted entry.
     pub(super) fn needs_salted_entry(&self) -> bool {
-        !self.recovery.is_fresh && self.recovery.salted_entry.is_none()
+        !self.recovery.is_fresh && !self.recovery.proof.has_salted_entry()
     }
 
     /// Queues a `Barrier` ahead of a returning member's requests, so that the order which executes them also shows that the
@@ -186,7 +163,7 @@ impl Engine {
             && self.get_own_account().is_some_and(|account| account.is_open())
         {
             let barrier = Operation::Barrier { salt: self.rng.random() };
-            self.recovery.record_salted_entry(barrier.clone());
+            self.recovery.proof.record_salted_entry(barrier.clone());
             self.queue_operation(barrier);
         }
     }

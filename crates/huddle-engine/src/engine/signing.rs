@@ -200,7 +200,7 @@ impl Engine {
     pub(super) fn register_salted_entry(&mut self, operation: &Operation) {
         self.select_voter_tag();
         self.signer.record_salted_entry(hash_entry(operation));
-        self.recovery.record_salted_entry(operation.clone());
+        self.recovery.proof.record_salted_entry(operation.clone());
     }
 
     /// Records that this account's `operation` is ordered at `position`.
@@ -208,7 +208,7 @@ impl Engine {
         if matches!(operation, Operation::Transfer(_)) {
             return Ok(());
         }
-        self.recovery.record_ordered_entry(operation);
+        self.recovery.proof.record_ordered_entry(operation);
         let is_missed = self.local.missed_ranges.iter().any(|range| range.contains(&position));
         let entry = hash_entry(operation);
         let is_resume = matches!(operation, Operation::Resume { .. });
@@ -315,7 +315,7 @@ impl Engine {
         for operation in executed {
             let entry = hash_entry(operation);
             // The signer does not record the `Barrier` of a node that is already fresh.
-            self.recovery.record_ordered_entry(operation);
+            self.recovery.proof.record_ordered_entry(operation);
             if self.signer.has_salted_entry(&entry) {
                 self.signer.record_ordered_entry(&entry, self.ledger.next_voter_id());
             } else if matches!(operation, Operation::Resume { .. }) {
