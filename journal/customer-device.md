@@ -39,7 +39,7 @@ After 1,000 stalls the process had its initial descriptors and threads. Neither 
 
 ## Open
 
-- `GET /v1/groups` lists every visited stall. Each command except `buy`, `ticket` and `purchases` reads it, and so does the wallet's home screen. A start reads all rows.
+- `GET /v1/groups` lists every visited stall. The wallet's home screen reads it, and so does a command that may select one. That is not measured. A start reads all rows.
 - A device that withdrew an id never asks whether another device of the key paid it. `Visit::query_purchase` could, but gets no answer for an unknown purchase.
 - A refund by a stall whose till is then lost never reaches the device, because no quorum signs it. It is the ticket's leftover at settlement.
 - Two devices of one key that spend a top-up at once get `draw_overlap`, and each shows too much of it.

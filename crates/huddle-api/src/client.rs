@@ -51,6 +51,11 @@ impl Client {
         fetch_json(self.build_request(Method::GET, "/v1/groups")).await
     }
 
+    /// Like [`Self::list_groups`], without the stalls that the device has only visited.
+    pub async fn list_stored_groups(&self) -> Result<GroupList> {
+        fetch_json(self.build_request(Method::GET, "/v1/groups").query(&crate::GroupQuery { omit_visits: true })).await
+    }
+
     /// Confirms that the node's data directory from release 0.1 is not a backup.
     pub async fn confirm_upgrade(&self) -> Result<GroupList> {
         fetch_json(self.build_request(Method::POST, "/v1/confirm-upgrade")).await

@@ -55,6 +55,15 @@ pub struct GroupList {
     pub unsynced: Vec<GroupId>,
 }
 
+/// Selects the groups to list.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct GroupQuery {
+    /// Leave out the stalls that the device has only visited, of which there can be thousands.
+    pub omit_visits: bool,
+}
+
 /// A group whose store could not be opened.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct UnavailableGroup {

@@ -10,7 +10,7 @@ use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name
 use tokio::sync::Mutex;
 
 use super::format::format_account;
-use super::group_selection::{find_unsynced_group, is_selected_by_id, select_group};
+use super::group_selection::{find_unsynced_group, is_selected_by_id, may_select_visit, select_group};
 use super::history::NOT_CURRENT_NOTICE;
 use super::output::{Output, build_error};
 use super::submission::POLL_INTERVAL;
@@ -65,7 +65,10 @@ impl Context {
 
     pub async fn connect_group(&self) -> Result<GroupContext> {
         let client = self.connect_node()?;
-        let (list, selector) = (client.list_groups().await?, self.group.as_deref());
+        let (mut list, selector) = (client.list_stored_groups().await?, self.group.as_deref());
+        if may_select_visit(&list, selector) {
+            list = client.list_groups().await?;
+        }
         let mut group = GroupContext::new(self, &client, select_group(&list, selector)?.clone())?;
         group.is_selection_implicit = !is_selected_by_id(group.status.group_id, selector);
         if group.is_selection_implicit {

@@ -92,6 +92,14 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
     candidates
 }
 
+/// Returns whether `selector` may mean a visited stall, on a device whose other groups are `list`.
+pub fn may_select_visit(list: &GroupList, selector: Option<&str>) -> bool {
+    match selector {
+        Some(text) => !list.groups.iter().any(|status| status.group_id.to_string() == text),
+        None => list_candidates(&list.groups, None).into_iter().all(has_ended),
+    }
+}
+
 pub fn select_group<'a>(list: &'a GroupList, selector: Option<&str>) -> Result<&'a Status> {
     let candidates = list_candidates(&list.groups, selector);
     // A store that does not open may hold the active group, or the stall that replaces a named one.

@@ -1,14 +1,14 @@
 //! Routes that concern the whole node.
 
 use axum::extract::State;
-use huddle_api::{ClockOffset, GroupList, JoinRequest, NodeInfo, UnavailableGroup};
+use huddle_api::{ClockOffset, GroupList, GroupQuery, JoinRequest, NodeInfo, UnavailableGroup};
 use huddle_engine::{GroupSettings, ScannedCode, Status};
 use huddle_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiResult;
-use super::extract::Json;
+use super::extract::{Json, Query};
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
@@ -36,10 +36,11 @@ async fn set_clock_offset(State(node): State<Node>, Json(offset): Json<ClockOffs
 }
 
 /// List the node's groups and the stalls that it has visited
-#[utoipa::path(get, path = "/v1/groups", tag = "node", responses((status = OK, body = GroupList)))]
-async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
+#[utoipa::path(get, path = "/v1/groups", tag = "node", params(GroupQuery), responses((status = OK, body = GroupList)))]
+async fn list_groups(State(node): State<Node>, Query(query): Query<GroupQuery>) -> Json<GroupList> {
+    let visits = if query.omit_visits { Vec::new() } else { node.list_visited_stalls() };
     let mut list = GroupList { unsynced: node.list_unsynced_groups(), ..GroupList::default() };
-    for group in node.list_groups().into_iter().chain(node.list_visited_stalls()) {
+    for group in node.list_groups().into_iter().chain(visits) {
         match group.get_status() {
             Ok(status) => list.groups.push(status),
             Err(error) => {
@@ -54,21 +55,21 @@ async fn list_groups(State(node): State<Node>) -> Json<GroupList> {
 #[utoipa::path(post, path = "/v1/confirm-upgrade", tag = "node", responses((status = OK, body = GroupList)))]
 async fn confirm_upgrade(node: State<Node>) -> ApiResult<Json<GroupList>> {
     node.confirm_upgrade()?;
-    Ok(list_groups(node).await)
+    Ok(list_groups(node, Query(GroupQuery::default())).await)
 }
 
 /// Confirm that no other device has replaced this one, in the groups that show `device_unconfirmed`
 #[utoipa::path(post, path = "/v1/confirm-device", tag = "node", responses((status = OK, body = GroupList)))]
 async fn confirm_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
     node.confirm_device()?;
-    Ok(list_groups(node).await)
+    Ok(list_groups(node, Query(GroupQuery::default())).await)
 }
 
 /// Give up this device's votes, before its data directory moves to another device
 #[utoipa::path(post, path = "/v1/retire-device", tag = "node", responses((status = OK, body = GroupList)))]
 async fn retire_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
     node.retire_device()?;
-    Ok(list_groups(node).await)
+    Ok(list_groups(node, Query(GroupQuery::default())).await)
 }
 
 /// Found a group

@@ -30,7 +30,7 @@ impl Engine {
     /// lost store may be missing. A page may be short or empty: there is no more once `next_cursor` stops changing.
     pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
         let positions = self.select_positions(query, &[])?;
-        if self.may_hide_submitted_entries() {
+        if self.may_hide_submitted_entries(false) {
             return Err(Error::LogUnavailable { position: self.find_history_gap().unwrap_or(self.report.head.length) });
         }
         let records = self.store.read_own_records(positions, get_direction(query), query.limit)?;

@@ -67,10 +67,12 @@ impl Engine {
     }
 
     /// Returns whether another store of this key may have submitted an entry that clients cannot read from this one.
-    pub(super) fn may_hide_submitted_entries(&self) -> bool {
+    /// `is_key_imported` says that another device has held the key, which a customer's new store cannot tell.
+    pub fn may_hide_submitted_entries(&self, is_key_imported: bool) -> bool {
         // An archived customer also has unknown entries, but its intact store holds all that it has submitted.
-        let is_suspect =
-            self.signer.is_restored || self.list_accepted_tickets().iter().any(HeldTicket::has_unknown_usage);
+        let is_suspect = is_key_imported && self.is_customer()
+            || self.signer.is_restored
+            || self.list_accepted_tickets().iter().any(HeldTicket::has_unknown_usage);
         if self.is_customer() && !is_suspect {
             return false;
         }

@@ -117,7 +117,13 @@ impl Group {
     }
 
     pub(crate) fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
-        self.dispatch_query(|visit| visit.read_submitted_entries(query), |engine| engine.read_submitted_entries(query))
+        let is_key_imported = self.0.context.store.lock_tables().is_key_imported();
+        let read_from_engine = |engine: &Engine| {
+            let page = engine.read_submitted_entries(query)?;
+            let is_incomplete = engine.may_hide_submitted_entries(is_key_imported);
+            if is_incomplete { Err(EngineError::LogUnavailable { position: 0 }) } else { Ok(page) }
+        };
+        self.dispatch_query(|visit| visit.read_submitted_entries(query), read_from_engine)
     }
 
     /// Returns the proof file of the final entry at `position`.

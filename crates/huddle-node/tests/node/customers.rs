@@ -164,6 +164,7 @@ impl Scenario {
 }
 
 const BACK_UP: &str = "cp -a data backup";
+const KEEP_ONLY_KEY: &str = "mv data/identity.key .; rm -r data state; mkdir data; mv identity.key data";
 const RESTORE: &str = "rm -r data; cp -a backup data";
 
 #[tokio::test]
@@ -289,12 +290,28 @@ async fn device_with_only_the_key_gets_the_first_result_and_claims_no_empty_hist
         result.map(|page| page.entries.len()).map_err(|error| error.get_code())
     };
     assert_eq!(read_entries(&scenario), Ok(1));
-    scenario.restart_customer("mv data/identity.key .; rm -r data state; mkdir data; mv identity.key data");
+    scenario.restart_customer(KEEP_ONLY_KEY);
     scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
     assert_eq!(read_entries(&scenario), Err("log_unavailable"));
     assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
     assert_eq!(read_entries(&scenario), Err("log_unavailable"));
     assert_eq!((scenario.get_funds(), scenario.get_takings()), ((100, 0), 30));
+}
+
+#[tokio::test]
+async fn customer_with_a_ledger_and_only_its_key_claims_no_empty_history() {
+    let mut scenario = Scenario::start();
+    scenario.code = scenario.stall.create_payment_code(true).unwrap();
+    let position = scenario.complete_purchase("lunch", 30).await;
+    scenario.channel.set_blocked(true);
+    scenario.restart_customer(KEEP_ONLY_KEY);
+    scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
+    scenario.customer.node.join_code(&scenario.code, "").unwrap();
+    let read_entries = || scenario.customer.node.read_submitted_entries(scenario.stall.get_id(), ALL_ENTRIES);
+    assert_eq!(read_entries().unwrap_err().get_code(), "log_unavailable");
+    scenario.channel.set_blocked(false);
+    wait_until(|| read_entries().is_ok()).await;
+    assert!(read_entries().unwrap().entries.iter().any(|entry| entry.position == position));
 }
 
 #[tokio::test]
@@ -351,7 +368,7 @@ async fn top_up_pays_first_and_continues_on_a_new_device() {
     assert_eq!(redeem_top_up(&scenario, "top-up").await, Ok(20));
     assert_eq!(redeem_top_up(&scenario, "again").await, Err("deposit_used"));
 
-    scenario.restart_customer("mv data/identity.key .; rm -r data state; mkdir data; mv identity.key data");
+    scenario.restart_customer(KEEP_ONLY_KEY);
     assert_eq!(redeem_top_up(&scenario, "top-up").await, Ok(20));
     scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
     scenario.complete_purchase("dinner", 45).await;
