@@ -3,7 +3,7 @@
 - **Found by** a developer, a model, from reading the code. An engine test reproduces it.
 - **Symptom.** A member votes to dissolve, is appointed, loses its store and repeats that id. The group dissolves, and the id has a second result.
 - **Cause.** A host's `Dissolve` does not wait for lost history, on the ground that an earlier one would have ended the group. A vote does not.
-- **Fix.** The state records each account that has asked to dissolve without ending the group. Such a host waits for its history like any other request.
+- **Fix.** The state records each account that has asked to dissolve without ending the group, or has a `Void`, which hides its request. Such a host waits for its history like any other request.
 - **Cost.** If that history is lost for good, it must use an id with `new_id_prefix`, as the command line does by default.
-- **Not covered.** A `Dissolve` that was voided leaves no such record. Only the device's failure store keeps its id from executing.
+- **Not covered.** A customer's `Void` is not recorded, because the state would grow with the customers. If it becomes a host, only its device's failure store keeps that id from executing.
 - **Test.** `host_that_lost_its_store_repeats_its_earlier_vote_without_ending_the_group`.

@@ -107,16 +107,20 @@ impl Ledger {
         self.is_voter(account) || self.genesis.is_v4() && is_member
     }
 
-    /// Records that `account` has submitted `operation`, if that asks to dissolve the group and has not ended it.
+    /// Records that `account` has submitted `operation`, if that may be a request to dissolve the group and has not ended
+    /// it. A `Void` does not show its request. Customers' are omitted, because they would grow the state.
     pub(crate) fn record_dissolve_request(&mut self, account: AccountId, operation: &Operation) {
-        let is_request = matches!(operation, Operation::Dissolve | Operation::VoteToDissolve);
+        let is_request = match operation {
+            Operation::Void { .. } => !self.is_customer(account),
+            _ => matches!(operation, Operation::Dissolve | Operation::VoteToDissolve),
+        };
         if is_request && self.genesis.is_v5() && !self.state.is_dissolved {
             self.state.v5_extension.dissolve_requesters.insert(account);
         }
     }
 
-    /// Returns whether the log has a `Dissolve` or a `VoteToDissolve` of `account`, with any result, that did not end it.
-    pub fn has_dissolve_request(&self, account: AccountId) -> bool {
+    /// Returns whether the log has a `Dissolve`, a `VoteToDissolve` or a member's `Void` of `account` that did not end it.
+    pub fn may_have_dissolve_request(&self, account: AccountId) -> bool {
         self.state.v5_extension.dissolve_requesters.contains(&account)
     }
 

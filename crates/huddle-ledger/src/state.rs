@@ -90,7 +90,7 @@ pub(crate) struct StateExtensionV5 {
     /// The other stalls of the vendor that an [`huddle_types::Item::ListStall`] has named.
     pub listed_stalls: BTreeSet<huddle_types::GroupId>,
     pub expense_book: crate::expenses::ExpenseBook,
-    /// The accounts with an entry that asked to dissolve the group and did not end it.
+    /// The accounts with an entry that may have asked to dissolve the group and did not end it.
     pub dissolve_requesters: BTreeSet<AccountId>,
     /// The tag of the voter id that each waiting account asked for last.
     pub voter_tags: BTreeMap<AccountId, u16>,

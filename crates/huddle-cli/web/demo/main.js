@@ -99,7 +99,8 @@ function renderFigures({ totals, samples }) {
   const airtimePercents = samples.map((sample) => sample.airtime_ratio * 100);
   const figures = {
     "Automatic payments final": totals.final_count,
-    Pending: totals.pending_count,
+    // `totals` omits the payments that people make in the wallets.
+    Pending: members.reduce((sum, member) => sum + member.pending_count, 0),
     Rejected: totals.rejected_count,
     "Latency p50": totals.latency ? `${totals.latency.p50_ms} ms` : "–",
     "Latency p99": totals.latency ? `${totals.latency.p99_ms} ms` : "–",

@@ -38,6 +38,7 @@ test("a payment during a partition stays pending, says why, and is final after h
   await ann.getByText(/Out of range: .*Finn/).waitFor();
   await ann.getByText("987.50 EUR spendable · 12.50 EUR pending").waitFor();
   await dashboard.getByText("No quorum: 2 more members needed").waitFor();
+  await dashboard.locator("p.card", { hasText: /^Pending1$/ }).waitFor();
   assert.equal(await finn.getByText("Tacos").count(), 0);
   await saveScreenshot(ann, "pending");
   await saveScreenshot(dashboard, "demo-partition");

@@ -102,7 +102,7 @@ export class Group extends EventTarget {
   replacement;
   /** @type {Schemas["Status"] | undefined} The kitty on this device that continues this one. */
   successor;
-  /** @type {Schemas["DebtsView"] | undefined} Absent for a customer and for a vendor's staff. */
+  /** @type {Schemas["DebtsView"] | undefined} Absent at a stall, unless its members share expenses. */
   debts;
   /** @type {Map<string, Submission>} The submissions that no entry describes: the pending ones, and those given up. */
   submissions = new Map();
@@ -226,7 +226,7 @@ export class Group extends EventTarget {
     if (this.status.is_visit) this.purchases = await fetchPurchases(this.status.group_id);
     this.ticketList = await fetchTickets(this.status.settings);
     await this.#loadReferences();
-    if (!this.status.is_customer && !this.isVendorStaff()) await this.#loadKitty();
+    if (this.#isKitty()) await this.#loadKitty();
     if (this.isStaff()) await this.#loadStall();
     for (const entry of this.history.entries) this.unconfirmedIds.delete(entry.submission_id ?? "");
   }
@@ -269,6 +269,14 @@ export class Group extends EventTarget {
           await this.fetchEntry(request.refund.position).catch(() => undefined),
         );
     }
+  }
+
+  /** @returns {boolean} False at a stall without expenses, whose debts would list every past customer. */
+  #isKitty() {
+    const { is_customer: isCustomer, stall, settings } = this.status;
+    const hasExpenses = this.requests.some((request) => request.is_expense);
+    const canShare = !stall || Boolean(settings.can_ticket_holders_vote || hasExpenses || this.debts);
+    return !isCustomer && !this.isVendorStaff() && canShare;
   }
 
   /** @returns {Promise<void>} */

@@ -25,3 +25,19 @@ fn void_cannot_choose_its_rejection_before_version_5() {
     let mut group = TestGroup::with_voters(Genesis { version: GroupVersion::V4, ..create_genesis(0) }, 3);
     assert_eq!(group.submit_operation(ALICE, VOID), Err(Rejection::InvalidArgument));
 }
+
+/// Bug 1140.
+#[test]
+fn state_records_each_entry_that_may_be_a_request_to_dissolve() {
+    use huddle_types::{AccountId, Operation, Rejection};
+
+    let mut group = crate::support::create_funded_group(4);
+    let accounts = [1, 2, 3].map(AccountId);
+    let void = Operation::Void { reason: Rejection::StoreRestored };
+    let operations = [Operation::VoteToDissolve, void, Operation::new_transfer(AccountId(0), 1)];
+    accounts
+        .into_iter()
+        .zip(operations)
+        .for_each(|(account, operation)| _ = group.submit_operation(account, operation));
+    assert_eq!(accounts.map(|account| group.ledger.may_have_dissolve_request(account)), [true, true, false]);
+}

@@ -100,7 +100,7 @@ impl Engine {
             && request == self.outbox.iter_requests().next()
             && self.is_current()
             && self.get_host_account().is_ok()
-            && !self.ledger.has_dissolve_request(self.get_own_id())
+            && !self.ledger.may_have_dissolve_request(self.get_own_id())
     }
 
     fn try_assign_nonce(
