@@ -86,7 +86,10 @@ impl WaitOptions {
         };
         match submission.state {
             SubmissionState::Applied => {
-                let position = submission.position.unwrap_or_default();
+                // A top-up at a visited stall has no entry.
+                let Some(position) = submission.position else {
+                    return group.output.print_value(&submission, format!("Final: {description}."));
+                };
                 let mut text = format!("Final: {description} (position {position}).");
                 if matches!(submission.request, Request::Purchase { .. }) && group.status.stall.is_some() {
                     text += &format!(" Order {}.", format_order_number(position));
@@ -301,6 +304,10 @@ impl WaitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let submission = group.client.get_submission(&self.id, Default::default()).await?;
+        if group.status.is_visit && submission.is_in_progress() {
+            // Its retries stop once the deadline has passed.
+            group.client.wake().await?;
+        }
         self.wait.report_outcome(&group, submission, &format!("submission {}", self.id), false).await
     }
 }

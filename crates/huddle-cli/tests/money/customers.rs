@@ -94,7 +94,8 @@ async fn commands_of_a_member_keep_working_for_a_customer() {
     let [group_id, key] = ["group_id", "key"].map(|field| status[field].as_str().unwrap());
     let top_up =
         operator.run_text(format!("issuer top-up 20 --group {group_id} --account {key} --key issuer.key")).await;
-    ada.run_line(format!("top-up {top_up}")).await;
+    let output = ada.run_text(&["top-up", top_up.trim()]).await;
+    assert!(output.contains("Final: ") && !output.contains("position"), "{output}");
     ada.run_line(format!("buy {code} 15")).await;
     assert_eq!(
         (ada.run_line("balance").await["final"].take(), get_remaining_value(&ada).await),
