@@ -28,7 +28,7 @@ the load that `campsite` offers while it forms, where 1 is the channel:
 | `market` with full customers | Does not form | Forms in 53 s; p99 45 s. It offers more than the channel carries. |
 | `campsite` | Does not form | Forms in 167 s, with 21 false suspensions; p99 7.8 s. After section 5, on another seed: 172 s, 14 and 3.1 s. |
 
-Cost elsewhere, p99 before and after: `steady` 0.85, 0.84; `neighbours` 0.97, 0.99; `noisy` 2.2 / 3.1 / 2.8 and 3.0 / 2.9 / 2.6; `multi_hop` 3.3 / 3.1 / 4.7 and 3.0 / 2.9 / 2.9, with formation 23 to 28 s and 25 to 39 s.
+Cost elsewhere, p99 before and after: `steady` 0.85, 0.84 (after section 6: 0.99, 0.84 and 0.84, where the first seed had 0.83 before); `neighbours` 0.97, 0.99; `noisy` 2.2 / 3.1 / 2.8 and 3.0 / 2.9 / 2.6; `multi_hop` 3.3 / 3.1 / 4.7 and 3.0 / 2.9 / 2.9, with formation 23 to 28 s and 25 to 39 s.
 
 **A wrong guess:** that every gap used airtime. A flooder's own queue drops most of its datagrams, and `flood` went from 34 s to no convergence. Senders with unusually long gaps, and marked flooders, now supply no samples.
 
@@ -55,7 +55,15 @@ Their cross traffic is now reduced by half of the lost fraction, and they count 
 ## 4. Access points
 
 Stations transmitted during the access point's unacknowledged burst. Inferring the beacon from arrival times, and keeping turns and all other datagrams between the bursts, took `access_point` from
-2.1 / 2.0 s to 0.94 / 0.91 s. The two parts were not measured apart. A delay of more than 12 ms between the antenna and the process shifts the window into the next burst; no run tested that.
+2.1 / 2.0 s to 0.94 / 0.91 s. The two parts were not measured apart.
+
+| Turns take | `access_point`, p99 on two further seeds | 40 members with 50 ms of latency, p50 on three seeds |
+| --- | --- | --- |
+| Any time | | 0.80, 0.75, 0.80 |
+| The whole window | 1.72, 0.96 | 1.07, 1.10, 1.05: late turns miss the beacon |
+| **Its start, for as long as a burst** | 0.96, 1.32 | 0.80, 1.00, 0.82 |
+
+In both slow runs the access point's buffer overflowed. A probe train is the likely cause; it was not traced.
 
 ## 5. Floods
 
@@ -70,7 +78,7 @@ A node on a saturated channel keeps to its fair share less its turns. It withhel
 | 0.6 times | 13, 23, 15 |
 | 1.2 times, and the early marks | 15, 19, 15 |
 
-With 26 of 80 it gives 19 s (one seed), against 34 / 36 s before and a limit of 10 s. What remains is the onset: in the first second a server queues 0.14 s of airtime for the flooders, which its radio
+With 26 of 80 it gives 19 and 29 s, against 34 / 36 s before and a limit of 10 s. What remains is the onset: in the first second a server queues 0.14 s of airtime for the flooders, which its radio
 sends in 5 s. Backpressure from the send queue, and a byte budget per member, are not built. An earlier prototype reached 7.7 s only with both, and with an oracle for the flooders.
 
 ## 6. `contention`
@@ -109,6 +117,7 @@ Failure detection on demand failed: `ride` had p99 38 to 49 s, because the quoru
 | --- | --- |
 | Twice `arena`'s load | Throughput falls from 6.7 to 4.7 purchases/s on one seed, and from 6.9 to 5.4 on another. Arrivals still take 17 to 27 s at p99 after 10 s of recovery. Customers' frames take a third of the channel, and their backoff factor stays near 1, because the groups yield and so hold the load at its target. A factor that grows with the customers' own part is the next thing to try. |
 | Formation in a crowd | Slow, with false suspensions: 21 in `campsite` with contention, and 114 in `camp`, which had not converged after a drain of 30 s. Their cause was not traced. |
+| Two tests of gossip depend on their seed | `events_reach_every_member_over_direct_links` failed on 4 of 12 seeds before this work and 3 of 12 after it. `members_of_a_full_group_keep_up_when_their_loss_triples` failed on 1 of 6 both times: a weak member lacked an old event for 8 s despite 13 pulls, and that harness has no sync. |
 | Bursts | The fragments of one answer leave at once, and several servers can send the same one. That started each traced episode of collisions. |
 | Fading | In a plane most neighbors are near the edge of range, so the delivery ratio may be low on an idle channel. The simulator has neither distances nor hidden terminals. |
 | Unsigned signals | A station with many source addresses can hold the delivery ratio at 1/16, or send false trains to every group. |

@@ -160,7 +160,9 @@ impl Pacer {
             let interval_count = self.period.div_duration_f64(beacon.interval).round();
             let rank = voters.partition_point(|&voter| voter < own_voter) as f64 / voters.len() as f64;
             let earliest = now + beacon.interval.mul_f64(interval_count - 1.0);
-            self.next_turn = beacon.get_next_window_time(earliest, rank);
+            // Turns need about as long as the burst. Ending them early allows for an unknown delay from the antenna.
+            let span = (beacon.interval - beacon.window).div_duration_f64(beacon.window).min(1.0);
+            self.next_turn = beacon.get_next_window_time(earliest, span * rank);
             return;
         }
         // With a shorter period the link delay is not known well enough.
