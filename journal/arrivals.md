@@ -23,6 +23,15 @@ A woken member's payment was final at its payee after 0.9 s. Only the payer coul
 
 With all three, 100 s of `peak` with shorter sleeps had arrivals of at most 3.2 s instead of 4.2 s, and p99 latency 892 instead of 921 ms.
 
+These runs also include the [correction of the delivery ratio](backlog-after-outages.md), and other changes of the release:
+
+| Run | Arrivals: median, maximum | Latency, p99 |
+| --- | --- | --- |
+| 160 s of `peak`, seeds 7101 and 7102 | 2.7, 5.0 s and 2.5, 3.6 s | 1,010 and 936 ms |
+| 115 s of `pocketed`, seed 7101 | 5.3, 10.8 s; release 0.5.0 had 8.4, 16.5 s | 1.7 s; release 0.5.0 had 1.2 s |
+
+Both still miss their limits for arrivals, of 3 and 8 s. The 5.0 s was one of three arrivals within 2 s, and needed a second checkpoint.
+
 The payment cannot be the proof itself: another device of the key can have signed the same bytes for a repeated id, long ago. A `Resume` cannot go first either. It must name a
 recent checkpoint, and it would replace the id of a voter that is still in the roster.
 

@@ -18,7 +18,8 @@ Without that duration, a mesh of 48 with small frames formed in 34 to 69 s inste
 
 | 26 cut off for 40 s | Before | After |
 | --- | --- | --- |
-| Seed 2 | 35, on a build that also lacked the scheduler's offered load | 9.6 |
+| Seed 2 | 35, in a longer run on a build that also lacked the scheduler's offered load | 9.6 |
+| Seed 2, on a later build with the limit of 3 s | | 11.9 |
 | Seeds 1 and 3, with pulls that yield (below) | | 13.1, 13.2 |
 
 It did not help `mass_return`: seed 1 had 20 s before and 28 s after, and seeds 2 and 3 had 16 and 27 s, against 17 and 29 s in release 0.5.0.
