@@ -49,3 +49,14 @@ fn customers_pay_on_real_processes() {
     let report = run_processes(&[STALL[0], STALL[1], "duration_s=6", faults]);
     assert!(report.findings.audited_receipt_count > 10 && report.frame_kinds.contains_key("share"), "{report}");
 }
+
+/// The first version applied 8 of 6,063 purchases, because answers and retries left the tills' turns no airtime.
+#[test]
+fn stall_applies_every_purchase_of_a_crowd_that_starts_at_peak_load() {
+    let report = simulate_scenario(&["group={members=80,staff_count=4}", "load.transfers_per_s=150", "duration_s=30"]);
+    let findings = &report.findings;
+    assert!(
+        findings.transfers.applied > 4000 && findings.transfers.applied == findings.transfers.submitted,
+        "{report}"
+    );
+}

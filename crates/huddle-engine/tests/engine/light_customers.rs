@@ -14,7 +14,7 @@ use huddle_types::{
     VendorIdentity,
 };
 
-use crate::network::Network;
+use crate::network::{Network, derive_key};
 
 const STEP: Duration = Duration::from_millis(5);
 /// The customer's index among the senders.
@@ -44,6 +44,10 @@ struct Stall {
     absent: Vec<usize>,
     /// The devices that receive and are not heard.
     muted: Vec<usize>,
+    /// Whether the staff hear only the customer.
+    are_voters_isolated: bool,
+    /// Added to the index from which a new staff device derives its key.
+    key_offset: usize,
     sent: Vec<(usize, Transmit)>,
 }
 
@@ -78,6 +82,8 @@ impl Stall {
             revocations,
             outputs,
             loss_percent: 0,
+            are_voters_isolated: false,
+            key_offset: 0,
             absent,
             muted,
             sent,
@@ -91,8 +97,9 @@ impl Stall {
         let (medium, max_payload_bytes) = (self.medium, self.max_payload_bytes);
         for _ in 0..count {
             let invite = self.network.devices[0].engine.create_invite(self.network.now).unwrap();
+            let secret_key = derive_key(self.network.devices.len() + self.key_offset);
             self.network.add_device(MemoryDisk::new(), |config, store, now| {
-                Engine::join(Config { medium, max_payload_bytes, ..config }, store, &invite, "", now)
+                Engine::join(Config { secret_key, medium, max_payload_bytes, ..config }, store, &invite, "", now)
             });
             self.run_for(Duration::from_secs(10));
         }
@@ -152,7 +159,10 @@ impl Stall {
                 Destination::Peer(peer) => peer.0 == receiver as u64,
             };
             let draw = u16::from_le_bytes(Hash::compute("loss", &(index, receiver, now)).truncate()) % 100;
-            let is_cut = self.muted.contains(source) || self.absent.contains(source) || self.absent.contains(&receiver);
+            let is_cut = self.are_voters_isolated && *source != CUSTOMER && receiver != CUSTOMER
+                || self.muted.contains(source)
+                || self.absent.contains(source)
+                || self.absent.contains(&receiver);
             match (self.network.devices.get_mut(receiver), &mut self.visit) {
                 _ if !is_addressed || is_cut || draw < self.loss_percent.into() => {}
                 (Some(device), _) => device.engine.handle_datagram(now, peer, payload),
@@ -546,4 +556,37 @@ fn sole_till_sends_only_its_two_answers_per_purchase_and_none_when_idle() {
     stall.run_for(Duration::from_secs(5));
     assert!(!stall.network.devices[0].engine.get_status(stall.network.now).holds_only_copy);
     assert_eq!(stall.network.devices[1].engine.get_log_head(), stall.network.devices[0].engine.get_log_head());
+}
+
+#[test]
+fn stall_that_cannot_order_lets_new_customers_wait_unsigned_and_ask_rarely() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.are_voters_isolated = true;
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(25));
+    let now = stall.network.now;
+    stall.start_visit().set_waiting(now, true);
+    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Overloaded).then_some(()));
+    assert!(stall.count_datagrams(Duration::from_secs(20), |source| source == CUSTOMER) <= 5);
+    stall.are_voters_isolated = false;
+    stall.wait_for(|stall| matches!(stall.get_stall_state(), StallState::Available { .. }).then_some(()));
+}
+
+#[test]
+fn chain_from_the_founder_alone_does_not_replace_a_pinned_roster() {
+    let mut stall = Stall::open(1);
+    let early_disk = stall.network.devices[0].disk.create_copy();
+    stall.add_staff(3);
+    stall.print_code();
+    // The founder starts a second history with other staff, and takes it beyond the pinned epoch.
+    stall.network.devices.truncate(1);
+    stall.restart_till(early_disk);
+    stall.key_offset = 10;
+    stall.add_staff(6);
+    assert!(stall.network.devices[0].engine.get_status(stall.network.now).epoch > stall.code.epoch.into());
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(10));
+    assert_eq!((stall.get_takings(), stall.outputs.len()), (100, 0));
 }
