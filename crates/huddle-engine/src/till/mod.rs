@@ -23,9 +23,8 @@ use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
 use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
 
-/// New customers wait, unsigned, while a request has waited this long for its result. It is a third of a default timeout.
-/// At 5 s a crowded channel collapsed: a waiting customer's queries cost more than its request, which shares an ordering.
-const OVERLOAD_DELAY: Duration = Duration::from_secs(20);
+/// New customers wait, unsigned, while a request has waited this long for its result.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
 const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(8);
 /// A request that no event holds by then was dropped from the queue of items.
 const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
