@@ -23,6 +23,20 @@ Signatures took 36% of the CPU time. No other function had more than 3%. Of 294 
 | Headers are written once, and journal rows fill their pages | Writes 272 to 241 kB/s, together | None seen |
 | The wait for a core counts as CPU load | Below | |
 
+## Total
+
+Release 0.5.0 and 39a90ddc alternated on `peak.toml` for 30 s, at a load average of 30 to 50. The later build also has other changes of the protocol. All runs converged.
+
+| Seed | CPU | Written, kB/s | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 31 | 4.58 to 3.20% | 258 to 235 | 727 to 700 | 924 to 1,187 |
+| 32 | 4.54 to 3.38% | 298 to 241 | 715 to 696 | 996 to 922 |
+| 33 | 4.84 to 3.67% | 320 to 251 | 746 to 743 | 996 to 952 |
+| 31 again | 4.60 to 3.35% | 283 to 231 | 672 to 698 | 857 to 881 |
+
+The cause of the p99 of 1,187 ms is unknown. The largest resident set grew from 36 to 41 MB, of which 0.3 MB is anonymous memory and the rest is mapped files.
+An idle group's first 30 s took 0.24% of a core before and 0.20% after, in one run each, which includes the end of its formation.
+
 ## Batch verification
 
 An event's hash depends on its parents' hashes, and with 20% loss most events wait for a decoded parent. So a pass over the frames before gossip reads them would find
