@@ -126,7 +126,8 @@ test("a repeated Create after a lost reply founds one group", async (context) =>
 });
 
 test("the open page of a member that has left shows the dissolution, and a new voter id reads as no removal", async (context) => {
-  const { Ann: ann, Ben: ben } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev", "Eve"]);
+  // A larger roster could remove the restored voter as silent, before it asks for a new id.
+  const { Ann: ann, Ben: ben } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev"]);
   await ben.createBackup();
   await ben.runLine("pay Ann 1");
   await ben.restoreBackup();
