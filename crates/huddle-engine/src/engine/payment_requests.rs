@@ -140,7 +140,7 @@ impl Engine {
     /// Returns this group's part of who owes whom: its ledger, followed by every pending entry that this node holds. The
     /// report also says whether each of this group's `origins`, which has at least the given position, is applied.
     pub fn build_debt_report(&self, origins: &[(EntryOrigin, Position)]) -> Result<DebtReport> {
-        let ProvisionalLedger { ledger, entries } = self.execute_pending_entries();
+        let ProvisionalLedger { ledger, entries } = self.execute_pending_entries()?;
         let mut debts = GroupDebts::from_ledger(&ledger, &self.store.list_archived_accounts()?);
         debts.origin_results = self.find_origin_results(origins, &entries)?;
         let is_own = |entry: &&EntryRecord| entry.account == self.get_own_id() && entry.rejection.is_none();
@@ -163,7 +163,7 @@ impl Engine {
         })
     }
 
-    fn execute_pending_entries(&self) -> ProvisionalLedger {
+    fn execute_pending_entries(&self) -> Result<ProvisionalLedger> {
         let (own_id, account) = (self.get_own_id(), self.get_own_account());
         let build_run = |first_nonce| self.outbox.build_entries(account, first_nonce, usize::MAX);
         let own_runs: Vec<Entries> =
@@ -177,6 +177,7 @@ impl Engine {
             let tag = client.compute_tag();
             // Another store of this key may have signed or executed the request.
             let may_be_counted = self.depends_on_unknown_entries(&client.id, &client.request)
+                || self.find_tagged_entry(client)?.is_some()
                 || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag));
             if !may_be_counted
                 && self.find_refusal(index).is_none()
@@ -185,7 +186,7 @@ impl Engine {
                 provisional.execute_unsigned_entry(own_id, tag, operation);
             }
         }
-        provisional
+        Ok(provisional)
     }
 
     /// Searches the log and then `pending` for `origins`. The result omits those that a gap of the log may hide.

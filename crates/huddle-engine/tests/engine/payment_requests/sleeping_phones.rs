@@ -175,3 +175,27 @@ fn group_with_a_quorum_exchanges_nothing() {
     // The two take turns to send one summary every 2 s, or both send it.
     assert!((1..=62).contains(&network.sum_counter("sent_pending_messages")));
 }
+
+/// Bug 1142.
+#[test]
+fn expense_that_is_repeated_on_a_wiped_store_counts_once_before_its_result_is_known() {
+    for member_count in [2, 3, 4] {
+        let mut network = Network::form_group(member_count);
+        let participants = vec![Participant { account: derive_key(1).get_public_key(), weight: 1 }];
+        let request = Request::Split { total: 100, participants, reference: String::new() };
+        let invite = network.devices[0].engine.create_invite(network.now).unwrap();
+        network.devices[0].engine.submit(network.now, "taxi".parse().unwrap(), request.clone()).unwrap();
+        network.run_for(STEP);
+        network.wipe_store(0, &invite);
+        // A request that only a current node can refuse keeps the later ones from their results.
+        let blocker = Request::PayRequest { position: 1000 };
+        network.devices[0].engine.submit(network.now, "blocker".parse().unwrap(), blocker).unwrap();
+        network.devices[0].engine.submit(network.now, "taxi".parse().unwrap(), request).unwrap();
+        let mut max_count = 0;
+        for _ in 0..1000 {
+            network.run_with_awake_devices(&[0, 1], Duration::from_millis(10));
+            max_count = max_count.max(read_debts(&network.devices[0].engine).expenses.len());
+        }
+        assert_eq!(max_count, 1, "member_count: {member_count}");
+    }
+}
