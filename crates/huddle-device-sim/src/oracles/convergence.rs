@@ -1,9 +1,12 @@
 //! Once the faults have ended, the members of each running group are current, hold one log and have nothing pending.
 
-use huddle_engine::{EntryKind, Phase, Status};
+use std::collections::BTreeSet;
+
+use huddle_engine::{EntryKind, Phase, Status, WaitReason};
 use huddle_node::Group;
 use huddle_types::get_quorum;
 
+use super::last_copy::list_held_positions;
 use crate::observation::describe_status;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
@@ -88,7 +91,7 @@ pub fn find_divergence(world: &World) -> Option<String> {
         let (state, statuses) = (get_group_state(world, group), list_statuses(world, group));
         statuses.into_iter().find_map(|(device, status)| {
             let problem = match state {
-                GroupState::Running => find_problem(world, group, &status),
+                GroupState::Running => find_problem(world, device, group, &status),
                 GroupState::Dissolved if status.pending_count > 0 && status.phase != Phase::Halted => {
                     can_learn_closing_log(world, device, group)
                         .then_some("has pending submissions after the dissolution")
@@ -101,11 +104,28 @@ pub fn find_divergence(world: &World) -> Option<String> {
     })
 }
 
-fn find_problem(world: &World, group: GroupIndex, status: &Status) -> Option<&'static str> {
+/// Returns whether each pending submission waits for its account's history, of which a fault has taken the last copy.
+fn awaits_lost_history(world: &World, device: DeviceId, group: GroupIndex, log_length: u64) -> bool {
+    let submissions = world.query_group(device, group, Group::list_pending_submissions).unwrap_or_default();
+    let is_lost = || {
+        let held =
+            BTreeSet::from_iter(world.users.iter().flat_map(|user| list_held_positions(world, user.device, group)));
+        (0..log_length).any(|position| !held.contains(&position))
+    };
+    submissions.iter().all(|each| each.waiting_for == Some(WaitReason::OwnHistory))
+        && has_store_loss(world, group)
+        && is_lost()
+}
+
+fn find_problem(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> Option<&'static str> {
     let log_length = world.history.iter_entries(group).next_back().map_or(0, |entry| entry.position + 1);
     match status.phase {
         Phase::Left | Phase::JoinWithdrawn | Phase::Halted => None,
-        Phase::Voting | Phase::Following | Phase::Asleep if status.pending_count > 0 => Some("has pending submissions"),
+        Phase::Voting | Phase::Following | Phase::Asleep
+            if status.pending_count > 0 && !awaits_lost_history(world, device, group, log_length) =>
+        {
+            Some("has pending submissions")
+        }
         Phase::Following | Phase::Asleep if status.is_customer => None,
         Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),
         Phase::Voting | Phase::Following if !status.is_current => Some("is not current"),

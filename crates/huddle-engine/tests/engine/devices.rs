@@ -1062,17 +1062,41 @@ fn restored_sole_voter_is_not_a_needed_leaver() {
     assert!(!network.devices[0].engine.is_needed_leaver(network.now));
 }
 
+/// Restarts device `index` on the result of `select_disk`, with an engine that takes the medium for unicast.
+fn start_on_unicast(network: &mut Network, index: usize, select_disk: fn(&Disk) -> Disk) {
+    let later_devices = network.devices.split_off(index + 1);
+    let previous_disk = network.devices.pop().unwrap().disk;
+    network.now += STEP;
+    network.add_device(select_disk(&previous_disk), |config, store, now| {
+        Engine::open(huddle_engine::Config { medium: huddle_types::Medium::Unicast, ..config }, store, now)
+    });
+    network.devices.extend(later_devices);
+}
+
 #[test]
 fn renewal_completes_if_the_moved_store_is_blocks_ahead_of_an_idle_voter() {
-    let mut network = Network::form_group(2);
-    network.complete_transfer(0, "first", 1, 5);
-    network.run_for(Duration::from_secs(5));
-    // The events of a leave out of range end blocks that the idle voter does not need.
-    network.devices[0].engine.leave(network.now).unwrap();
-    network.run_with_filter(Duration::from_secs(8), |_, _| false);
-    network.replace_device(0, network.copy_store(0));
-    network.run_with_confirmations(Duration::from_secs(60), |_, _| true);
-    assert_eq!(network.devices[0].engine.get_phase(), Phase::Left);
+    let mut ahead_count = 0;
+    for case in 0..60 {
+        let (leaver, payer, delay) = (case % 2, case / 2 % 2, STEP * (case / 4) as u32);
+        let mut network = Network::form_group(2);
+        (0..2).for_each(|index| start_on_unicast(&mut network, index, Disk::clone));
+        network.run_for(Duration::from_secs(5));
+        // A short loss shifts the voters' turns, so that the next event of one of them can end a block.
+        network.submit_transfer(payer, "first", 1 - payer, 5);
+        network.run_for(delay);
+        network.run_with_filter(5 * STEP, |sender, _| sender == 0);
+        network.run_for(Duration::from_secs(1));
+        network.devices[leaver].engine.leave(network.now).unwrap();
+        network.run_with_filter(Duration::from_secs(1), |_, _| false);
+        let get_height = |index: usize| network.devices[index].engine.get_status(network.now).height;
+        ahead_count += usize::from(get_height(leaver) > get_height(1 - leaver));
+        // The other voter also misses the summaries that follow the new device's start.
+        start_on_unicast(&mut network, leaver, |disk| disk.store.create_copy().into());
+        network.run_with_filter(Duration::from_secs(3), |_, _| false);
+        network.run_with_confirmations(Duration::from_secs(60), |_, _| true);
+        assert_eq!(network.devices[leaver].engine.get_phase(), Phase::Left, "case = {case}");
+    }
+    assert!(ahead_count > 0);
 }
 
 #[test]
