@@ -46,6 +46,22 @@ Each used new seeds, on 8 threads of a shared 32-core machine.
 The first run at a9774e2 had 12,051 crashes at a sync. It compared 9,255 settlements exactly, 10,583 exited with 3, and 2,593 were skipped because a file might hold a payment that no
 client had seen. Of 25,752 groups, 3,220 ended as stopped or abandoned. Bugs at one seed in 10,000 were still appearing in the run before, so more seeds will probably find more.
 
+## Customers without a ledger
+
+Four runs in five have such customers. The oracle `requests` reads their frames with the stall's key, because a request that no till received is in no log.
+
+| Commit | Seeds | Failed | Cause |
+| --- | --- | --- | --- |
+| f7fc449, before statements held sales | 1,000 to 2,999 | 7, besides every settlement | Six were bug 1021. In one, the only device with the closed log had no vote, and could not tell a customer of its refund. |
+| 08f678e | 5,000,000 to 5,000,999 | 0 | |
+| 39a90dd | 6,000,000 to 6,004,999 | 1 | Seed 6002444: a kitty's provisional view counted a pending expense twice. |
+
+Two exemptions came from these runs. A customer without a ledger must get its results from a closed stall only while a quorum of the voters has its stores;
+otherwise its value waits for settlement. And a submission may wait for good for history whose last copy a fault has taken (433).
+
+The design's seeded bug "a fingerprint that covers signatures" has no single line in the code. In its place a stall fails to recognize a purchase in another request.
+Each of the seven seeded bugs of the exchange was caught within 150 seeds.
+
 ## Wrong guesses
 
 - **Random steps suffice.** Two seeded bugs escaped 300 seeds, because an id was seldom repeated right after a wipe. A store loss and an armed crash now choose a short plan for the same user.
@@ -56,4 +72,4 @@ client had seen. Of 25,752 groups, 3,220 ended as stopped or abandoned. Bugs at 
 
 ## Not covered
 
-Full disks, lost unsynced writes, dishonest users, blocked or replaced tickets, splits and payment requests, groups of older versions, and more than four voters.
+Full disks, lost unsynced writes, dishonest users other than the holders of a cloned ticket, top-ups, blocked or replaced tickets, splits and payment requests, groups of older versions, and more than four voters.
