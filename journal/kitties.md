@@ -37,7 +37,7 @@ The exchange by itself, against the same build without it (`huddle-bench sim`, d
 The first budget was a tenth of the group's airtime at any size. It cost 80 partitioned members 4.6 points of airtime, so it now shrinks above 8 neighbors.
 The remaining differences have both signs, and three seeds cannot exclude a small cost. The gain in `pocketed` is one seed.
 
-The device simulation's `debts` oracle passed 1,064 seeds with 320 continuations. With copies that always count, it failed 7 of 64 seeds.
+The device simulation's `debts` oracle passed 1,864 seeds with 580 continuations, and found bug 1142 in about 2,500 others. With copies that always count, it failed 7 of 64 seeds.
 
 ## Not done
 
