@@ -27,3 +27,6 @@ each runs up to 16 and stops at the first miss.
 
 The expected-failure test stopped at the first seed that missed the arrival limit, which hid the later seeds. Of seeds 1 to 32, release 0.4.1 misses the latency limit on 3
 (6, 16 and 24; up to 1,249 ms) and the arrival limit on 1. Version 5 misses them on 4 (up to 1,368 ms) and 1. The test now runs all 16 seeds, and expects a miss of either limit.
+
+With customers without a ledger, `walk_up` meets its limits on all 16 seeds (latency p99 at most 866 ms), and its test passes. The expected failure
+now runs the former workload, with `has_full_customers`, which misses the latency limit on one of them (1,310 ms).

@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::net::UdpSocket;
+use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use huddle_radio::emulator::wire::Message;
@@ -13,16 +14,17 @@ use huddle_types::{Destination, Medium, PeerId};
 
 struct Station {
     id: PeerId,
+    bitrate_bps: u64,
     socket: UdpSocket,
     held_frames: RefCell<VecDeque<(Instant, Vec<u8>)>>,
 }
 
 impl Station {
-    fn attach(emulator: &Emulator, id: PeerId) -> Self {
+    fn attach(emulator: &Emulator, id: PeerId, bitrate_bps: u64) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(emulator.get_address()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        let station = Self { id, socket, held_frames: RefCell::default() };
+        let station = Self { id, bitrate_bps, socket, held_frames: RefCell::default() };
         station.await_welcome();
         station
     }
@@ -30,15 +32,9 @@ impl Station {
     /// Returns once the emulator has processed everything that this station sent before.
     fn await_welcome(&self) {
         self.socket.send(&Message::Attach { station: self.id }.encode()).unwrap();
-        let datagram = self.receive_datagram();
-        let message = Message::decode(&datagram);
-        assert!(
-            matches!(
-                message,
-                Some(Message::Welcome { medium: Medium::Broadcast, max_payload_bytes: 1400, bitrate_bps: Some(_) })
-            ),
-            "{message:?}"
-        );
+        let bitrate_bps = NonZeroU64::new(self.bitrate_bps);
+        let expected = Message::Welcome { medium: Medium::Broadcast, max_payload_bytes: 1400, bitrate_bps };
+        assert_eq!(Message::decode(&self.receive_datagram()), Some(expected));
     }
 
     fn send_frame(&self, payload: &[u8]) {
@@ -75,9 +71,10 @@ impl Station {
 }
 
 fn start_emulator(config: RadioConfig) -> (Emulator, Station, Station) {
+    let bitrate_bps = config.bitrate_bps;
     let emulator =
         Emulator::start("127.0.0.1:0".parse().unwrap(), RadioConfig { jitter_ms: 0.0, ..config }, 1).unwrap();
-    let (sender, receiver) = (Station::attach(&emulator, PeerId(1)), Station::attach(&emulator, PeerId(2)));
+    let [sender, receiver] = [1, 2].map(|id| Station::attach(&emulator, PeerId(id), bitrate_bps));
     (emulator, sender, receiver)
 }
 

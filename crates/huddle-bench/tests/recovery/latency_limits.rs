@@ -1,4 +1,4 @@
-//! Scenarios that hold except for their latency limits, and so are not in `scenarios/holding.txt`.
+//! Scenarios whose latency limits are narrow, on 16 seeds each.
 
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::create_driver;
@@ -26,7 +26,13 @@ fn kitty_meets_its_latency_limit() {
 }
 
 #[test]
-#[should_panic(expected = "bug 602")]
 fn walk_up_meets_its_latency_and_arrival_limits() {
-    assert_scenario_holds(WALK_UP, &["latency_ms.p99", "arrival_ms.p99"]);
+    assert_scenario_holds(WALK_UP, &[]);
+}
+
+#[test]
+#[should_panic(expected = "bug 602")]
+fn walk_up_with_ledgers_meets_its_latency_and_arrival_limits() {
+    let text = WALK_UP.replace("[group]", "[group]\nhas_full_customers = true");
+    assert_scenario_holds(&text, &["latency_ms.p99", "arrival_ms.p99"]);
 }

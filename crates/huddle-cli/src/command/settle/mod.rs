@@ -38,7 +38,8 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
 /// Verify statements, and write what vendors are owed, what is left of each ticket, and who pays whom in each kitty
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
-    huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv --output settlement\n\n\
+    huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv \
+    --ended-at 2027-07-18T23:00+02:00 --output settlement\n\n\
     The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, \
     a ticket is unlisted, blocked for an unknown cause or reissued twice, or leftovers are provisional with --vendors; \
     everything else is still settled.")]
