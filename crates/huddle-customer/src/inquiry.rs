@@ -80,11 +80,11 @@ impl Inquiry {
         !self.shares.is_empty() || !self.unverified_shares.is_empty()
     }
 
-    /// Returns whether a share says that the request gets no record, so that no index can answer a poll.
-    pub fn is_reported_never_ordered(&self) -> bool {
+    /// Returns whether a share has a result that needs no record, so that a voter may be unable to answer a poll.
+    pub fn may_lack_record(&self) -> bool {
         let mut shares = self.shares.values().chain(&self.unverified_shares);
         matches!(&self.question, Question::Sale(id, _)
-            if shares.any(|share| share.find_answer(id) == Some(SaleResult::NeverOrdered)))
+            if shares.any(|share| matches!(share.find_answer(id), Some(SaleResult::NeverOrdered | SaleResult::Repeated { .. }))))
     }
 
     /// Returns the voters that need not answer again. If a quorum has answered and disagrees, that is none.

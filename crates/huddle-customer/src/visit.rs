@@ -459,7 +459,7 @@ impl Visit {
         let is_stopped = remaining_s.is_none() && now - self.active_at >= SILENCE_TIMEOUT;
         let part = match request {
             // A voter needs the terms for this result. Without a quorum in range, none may carry the request before it lapses.
-            Some(request) if inquiry.is_reported_never_ordered() => {
+            Some(request) if inquiry.may_lack_record() => {
                 Part::Request { request: request.clone(), remaining_s: u32::MAX }
             }
             // A stall that has lost its latest records may need the grants again.

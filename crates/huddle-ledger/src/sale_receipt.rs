@@ -98,7 +98,9 @@ impl VerifiedSaleReceipt {
             && match statement.sales().find_request(&self.id) {
                 Some(result) if statement.is_closed() => !result.implies(&self.result),
                 Some(result) => result.contradicts(&self.result),
-                None if statement.is_closed() => self.result != SaleResult::NeverOrdered,
+                None if statement.is_closed() => {
+                    statement.sales().find_result(&self.group, &self.receipt.request.terms, true) != Some(self.result)
+                }
                 None => self.get_position().is_some_and(|position| position < statement.log().length()),
             }
     }

@@ -57,10 +57,7 @@ impl Ledger {
 
     /// Returns the result of the request with `terms`, or `None` while it can still get a record. It checks no signature.
     pub fn find_sale_result(&self, terms: &SaleTerms) -> Option<SaleResult> {
-        let is_closed = |source: &PaymentSource| self.sales.is_source_closed(&source.compute_fingerprint(&self.group));
-        let is_refused = || self.state.is_dissolved || terms.draws.iter().any(|draw| is_closed(&draw.source));
-        (self.sales.find_request(&terms.compute_sale_id(&self.group)))
-            .or_else(|| (self.get_missing_sales_head().is_none() && is_refused()).then_some(SaleResult::NeverOrdered))
+        self.sales.find_result(&self.group, terms, self.state.is_dissolved && self.get_missing_sales_head().is_none())
     }
 
     /// Returns `request` without the grants that this ledger and all later ones do not need.

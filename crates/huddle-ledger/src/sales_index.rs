@@ -5,8 +5,8 @@
 use std::ops::Range;
 
 use huddle_types::{
-    Amount, IndexEntry, IndexHead, IndexedSale, Position, PurchaseId, Rejection, SaleId, SaleResult, SourceFingerprint,
-    SourceStatus,
+    Amount, GroupId, IndexEntry, IndexHead, IndexedSale, Position, PurchaseId, Rejection, SaleId, SaleResult,
+    SaleTerms, SourceFingerprint, SourceStatus,
 };
 use imbl::{OrdMap, OrdSet, Vector};
 
@@ -21,6 +21,8 @@ struct Source {
     /// `None` before the first applied draw.
     value: Option<Amount>,
     rejection_count: u32,
+    /// The position of the last rejection that it may have. No later request that draws on it gets a record.
+    closed_at: Option<Position>,
 }
 
 /// The entries of one stall, and the lookups that execution and customers' queries need.
@@ -68,6 +70,10 @@ impl FromIterator<IndexEntry> for SalesIndex {
         index.extend(entries);
         index
     }
+}
+
+fn describe_repetition(first: &IndexedSale) -> SaleResult {
+    SaleResult::Repeated { position: first.position, rejection: first.rejection }
 }
 
 impl SalesIndex {
@@ -140,10 +146,23 @@ impl SalesIndex {
     pub fn find_request(&self, id: &SaleId) -> Option<SaleResult> {
         let sale = self.find_sale_by_id(id)?;
         Some(match self.find_first_sale(&sale.purchase) {
-            Some(first) if sale.rejection == Some(Rejection::RepeatedId) => {
-                SaleResult::Repeated { position: first.position, rejection: first.rejection }
-            }
+            Some(first) if sale.rejection == Some(Rejection::RepeatedId) => describe_repetition(first),
             _ => self.describe_sale(sale),
+        })
+    }
+
+    /// Returns the result of the request with `terms` at the stall `group`, or `None` while it can still get a record.
+    ///
+    /// A request without a record repeats only a record that precedes the closing of its sources. Otherwise its result could
+    /// change, and two receipts of an honest quorum would conflict.
+    pub(crate) fn find_result(&self, group: &GroupId, terms: &SaleTerms, is_dissolved: bool) -> Option<SaleResult> {
+        self.find_request(&terms.compute_sale_id(group)).or_else(|| {
+            let sources =
+                terms.draws.iter().filter_map(|draw| self.sources.get(&draw.source.compute_fingerprint(group)));
+            let closed_at = sources.filter_map(|each| each.closed_at).min().or(is_dissolved.then_some(Position::MAX))?;
+            let first =
+                self.find_first_sale(&terms.compute_purchase_id(group)).filter(|sale| sale.position <= closed_at);
+            Some(first.map_or(SaleResult::NeverOrdered, describe_repetition))
         })
     }
 
@@ -172,11 +191,6 @@ impl SalesIndex {
     /// Returns the value of `source`, once a draw on it is applied. Its requests then need no grant.
     pub fn find_source_value(&self, source: &SourceFingerprint) -> Option<Amount> {
         self.sources.get(source)?.value
-    }
-
-    /// Returns whether no further request that draws on `source` gets a record.
-    pub fn is_source_closed(&self, source: &SourceFingerprint) -> bool {
-        self.sources.get(source).is_some_and(|each| each.rejection_count >= MAX_REJECTION_COUNT)
     }
 
     /// Returns whether an applied draw on `source` holds one of `offsets`.
@@ -215,6 +229,9 @@ impl SalesIndex {
             source.status.next_offset = source.status.next_offset.max(end);
             if sale.rejection.is_some() {
                 source.rejection_count = source.rejection_count.saturating_add(1);
+                if source.rejection_count == MAX_REJECTION_COUNT {
+                    source.closed_at = Some(sale.position);
+                }
             } else {
                 source.value.get_or_insert(draw.value);
                 source.status.net_drawn = source.status.net_drawn.saturating_add(draw.amount);

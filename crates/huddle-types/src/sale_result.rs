@@ -25,7 +25,8 @@ pub enum SaleResult {
         /// Why it was rejected.
         reason: Rejection,
     },
-    /// This request paid nothing, because an earlier one has the same [`PurchaseId`].
+    /// This request paid nothing, because an earlier one has the same [`PurchaseId`]. It has no record itself if the stall
+    /// is dissolved or has closed one of its sources.
     Repeated {
         /// The position of the earlier request's record.
         position: Position,
@@ -33,6 +34,7 @@ pub enum SaleResult {
         rejection: Option<Rejection>,
     },
     /// The request has no record and will get none, because the stall is dissolved or has closed one of its sources.
+    /// Until then no request with its [`PurchaseId`] had a record.
     NeverOrdered,
 }
 

@@ -506,6 +506,24 @@ fn dissolved_stall_s_result_arrives_although_its_first_shares_are_lost() {
     assert_eq!(stall.wait_for_result(), SaleResult::NeverOrdered);
 }
 
+/// Bug 1210: another request for a paid purchase read `NeverOrdered`.
+#[test]
+fn dissolved_stall_repeats_the_result_of_a_paid_purchase_although_its_first_shares_are_lost() {
+    let mut stall = Stall::open(4);
+    let paid_request = stall.complete_purchase(0, 100);
+    stall.resume_request(&paid_request);
+    let SaleResult::Applied { position, .. } = stall.wait_for_result() else { panic!("the purchase is not applied") };
+    let request = stall.sign_request(&issue_ticket(1), 0, 0, 100);
+    stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    stall.run_for(Duration::from_secs(60));
+    stall.resume_request(&request);
+    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Dissolved).then_some(()));
+    stall.muted = vec![0, 1];
+    stall.run_for(Duration::from_secs(5));
+    stall.muted.clear();
+    assert_eq!(stall.wait_for_result(), SaleResult::Repeated { position, rejection: None });
+}
+
 #[test]
 fn old_codes_and_stored_rosters_lead_to_the_present_roster() {
     let mut stall = Stall::open(1);

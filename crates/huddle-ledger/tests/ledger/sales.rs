@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use huddle_ledger::Ledger;
 use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key, issue_operator_ticket};
 use huddle_ledger::testing::{FOUNDER, Input, TestGroup, create_genesis, derive_key};
+use huddle_ledger::{Ledger, VerifiedSaleReceipt};
 use huddle_types::{
     AccountId, Amount, DirectVerifier, Genesis, Item, Operation, Position, Price, Rejection, SaleRefund, SaleRequest,
     SaleResult, TicketRevocation, TopUp,
@@ -131,6 +131,66 @@ fn source_closes_after_256_rejections_and_every_source_at_dissolution() {
     group.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
     assert_eq!(group.carry_sale(&unsent), Some(SaleResult::NeverOrdered));
     assert_eq!(group.carry_sale(&applied), Some(SaleResult::Applied { position, refunded: 0 }));
+}
+
+/// Bug 1210: the request read `NeverOrdered`, although its purchase was paid.
+#[test]
+fn request_at_a_dissolved_stall_repeats_the_result_of_its_purchase() {
+    let (mut group, [ticket, other]) = (create_stall(), [0, 1].map(|index| TestSource::issue_ticket(index, 1000)));
+    for tag_index in [0, 1] {
+        group.carry_sale(&group.sign_sale_with(tag_index, &[(&ticket, 0..100)], |_| {}));
+    }
+    let requests = [0, 1, 2].map(|tag_index| group.sign_sale_with(tag_index, &[(&other, 0..100)], |_| {}));
+    group.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    let expected_results = [
+        SaleResult::Repeated { position: 0, rejection: None },
+        SaleResult::Repeated { position: 1, rejection: Some(Rejection::DrawOverlap) },
+        SaleResult::NeverOrdered,
+    ];
+    let statement = group.export_sales_statement(..).verify(&DirectVerifier).unwrap();
+    for (request, expected) in requests.iter().zip(expected_results) {
+        assert_eq!(group.carry_sale(request), Some(expected));
+        for result in expected_results {
+            let receipt =
+                VerifiedSaleReceipt::verify(group.sign_sale_receipt(request, result), &DirectVerifier).unwrap();
+            assert_eq!(receipt.contradicts_statement(&statement), result != expected, "{result:?}");
+        }
+    }
+}
+
+/// Returns a stall that has applied tag 0 at position 0, and then closed the returned ticket.
+fn create_stall_with_closed_ticket() -> (TestGroup, TestSource) {
+    let (mut group, ticket) = (create_stall(), TestSource::issue_ticket(0, 1000));
+    group.sell(&ticket, 0..100);
+    for _ in 0..256 {
+        group.carry_sale(&group.sign_sale(&ticket, 0..1));
+    }
+    (group, ticket)
+}
+
+/// Returns the results of a request with a closed ticket before and after another ticket has paid its purchase.
+fn pay_refused_purchase_with_other_ticket() -> [Option<SaleResult>; 2] {
+    let (mut group, ticket) = create_stall_with_closed_ticket();
+    let request = group.sign_sale(&ticket, 100..200);
+    let first_result = group.carry_sale(&request);
+    group.sell(&TestSource::issue_ticket(1, 1000), 0..100);
+    group.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    [first_result, group.carry_sale(&request)]
+}
+
+#[test]
+fn request_with_a_closed_ticket_repeats_an_earlier_result_and_keeps_its_own() {
+    let (mut group, ticket) = create_stall_with_closed_ticket();
+    let request = group.sign_sale_with(0, &[(&ticket, 100..200)], |_| {});
+    assert_eq!(group.carry_sale(&request), Some(SaleResult::Repeated { position: 0, rejection: None }));
+    let [first_result, last_result] = pay_refused_purchase_with_other_ticket();
+    assert_eq!(first_result, last_result);
+}
+
+#[test]
+#[should_panic(expected = "bug 1213")]
+fn purchase_that_reads_never_ordered_is_not_paid_with_another_ticket() {
+    assert_ne!(pay_refused_purchase_with_other_ticket()[1], Some(SaleResult::NeverOrdered), "bug 1213");
 }
 
 #[test]
