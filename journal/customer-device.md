@@ -14,7 +14,7 @@ moves. Each visited stall used to cost a store, two descriptors and an engine th
 | A ticket's usage | One end offset, and one sum of returns | Ranges per stall, as for members, make the row that each purchase rewrites grow with the stalls. |
 | Commits per purchase | Three: unsigned, signed, answered. The first overlaps the first round trip. | Signing in the first saves one sync on a repeated visit. But a failed sync may leave that request on disk with nothing in memory to overwrite it. |
 | A failed sync of a signature | The next write repeats the rows' previous values | Otherwise the next purchase reuses the offsets, and a restart sends both requests. |
-| A top-up's remainder | Its value, less this device's purchases and what the stall first reported of others | A stored remainder is credited twice if a status and a refund cross. |
+| A top-up's remainder | Its value, less this device's purchases and what the stall last reported of others ([bug 1212](bugs/bug-1212-top-up-balance-ignores-other-device.md)) | A stored remainder is credited twice if a status and a refund cross. |
 | `delete` | Hides the stall | The receipts prove returned value, and the ids keep a repetition from paying at the vendor's next stall. |
 | UDP unicast | The members' handshake under a key from the group id, with a stateless cookie | The code's four addresses alone miss staff that join later, and cannot reach a quorum of seven. Answering any source would reflect traffic. |
 | The former kind of code | Kept behind `--with-ledger` | It is the only way to relay a distant customer, and gives a sole till further copies of its log. |
@@ -40,8 +40,8 @@ After 1,000 stalls the process had its initial descriptors and threads. Neither 
 ## Open
 
 - `GET /v1/groups` lists every visited stall. The wallet's home screen reads it, and so does a command that may select one. That is not measured. A start reads all rows.
-- A device that withdrew an id never asks whether another device of the key paid it. `Visit::query_purchase` could, but gets no answer for an unknown purchase.
+- A device that withdrew an id never asks whether another device of the key paid it. That is [bug 1214](bugs/bug-1214-withdrawn-id-misses-other-devices-payment.md).
 - A refund by a stall whose till is then lost never reaches the device, because no quorum signs it. It is the ticket's leftover at settlement.
-- Two devices of one key that spend a top-up at once get `draw_overlap`, and each shows too much of it.
+- Of two devices of one key that spend a top-up without a refresh between them, the second gets `draw_overlap`, and must pay with a new id.
 - A code's failover stalls are ignored.
 - The audit's stall workload still uses `--with-ledger`, because its checker reads each customer's log.

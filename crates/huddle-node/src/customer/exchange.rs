@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use huddle_customer::{Output, StallState, Visit, VisitConfig};
 use huddle_engine::{Error as EngineError, SubmissionId, TicketStore};
-use huddle_types::{Amount, GroupId, Instant, PaymentSource, Position, SaleId, SaleResult};
+use huddle_types::{GroupId, Instant, PaymentSource, Position, Rejection, SaleId, SaleResult, SourceStatus};
 
 use super::records::{Progress, PurchaseRecord};
 use super::steps::{Step, get_remaining_time};
@@ -28,9 +28,16 @@ struct Refresh {
     /// The sources whose status is outstanding.
     sources: BTreeSet<PaymentSource>,
     /// For each source with a refund: what the stall says is paid, and the position below which sales are yet to be asked.
-    searches: BTreeMap<PaymentSource, (Amount, Position)>,
+    searches: BTreeMap<PaymentSource, (SourceStatus, Position)>,
     /// The sales whose refunds are outstanding.
     sales: BTreeSet<SaleId>,
+}
+
+/// Returns whether `output` suggests that another device of the key has drawn on a top-up.
+fn is_top_up_conflict(output: &Output) -> bool {
+    let Output::Answered { result: SaleResult::Rejected { reason, .. }, receipt, .. } = output else { return false };
+    matches!(reason, Rejection::DrawOverlap | Rejection::InsufficientFunds)
+        && receipt.request.terms.draws.iter().any(|draw| matches!(draw.source, PaymentSource::TopUp { .. }))
 }
 
 /// The volatile state of one stall. Dropping it loses nothing.
@@ -102,11 +109,10 @@ impl Exchange {
         self.used_at = now;
     }
 
-    /// Asks the stall for the refunds of `purchases`, and for what is left of each new top-up.
+    /// Asks the stall for the refunds of `purchases`, and for what is left of each top-up, which other devices of the key may spend.
     pub fn start_refresh(&mut self, now: Instant, purchases: &StallPurchases) {
         let paid = purchases.source_uses.iter().filter(|(_, used)| used.paid > 0).map(|(&source, _)| source);
-        let new_top_ups = purchases.top_ups.values().filter(|record| record.foreign_use.is_none());
-        for source in paid.chain(new_top_ups.map(|record| record.top_up.to_source().0)) {
+        for source in paid.chain(purchases.top_ups.values().map(|record| record.top_up.to_source().0)) {
             self.refresh.get_or_insert_default().sources.insert(source);
             self.visit.query_source(now, source);
         }
@@ -180,6 +186,7 @@ impl Exchange {
             return Ok(false);
         }
         self.commit_step(context, |step| step.store_outputs(&self.outputs, &self.ids))?;
+        let is_top_up_outdated = self.outputs.iter().any(is_top_up_conflict);
         let mut refresh = self.refresh.take();
         for output in std::mem::take(&mut self.outputs) {
             match (output, &mut refresh) {
@@ -189,27 +196,41 @@ impl Exchange {
                 }
                 (Output::SourceStatus { source, status }, Some(refresh)) => {
                     refresh.sources.remove(&source);
-                    refresh.searches.insert(source, (status.net_drawn, Position::MAX));
+                    refresh.searches.insert(source, (status, Position::MAX));
                 }
                 _ => {}
             }
         }
-        if let Some(refresh) = refresh {
-            self.continue_refresh(now, refresh, context.store.lock_tables().customer.get_purchases(self.group_id));
+        let tables = context.store.lock_tables();
+        let purchases = tables.customer.get_purchases(self.group_id);
+        let statuses = refresh.map(|refresh| self.continue_refresh(now, refresh, purchases)).unwrap_or_default();
+        if is_top_up_outdated {
+            self.start_refresh(now, purchases);
+        }
+        drop(tables);
+        if !statuses.is_empty() {
+            self.commit_step(context, |step| step.credit_foreign_refunds(&statuses))?;
         }
         Ok(true)
     }
 
-    /// Asks for the refunds of further sales, until this device's sum for each source is the stall's.
-    fn continue_refresh(&mut self, now: Instant, mut refresh: Refresh, purchases: &StallPurchases) {
+    /// Asks for the refunds of further sales, until this device's sum for each source is the stall's. Returns the status of each
+    /// top-up whose sum its own refunds do not explain.
+    fn continue_refresh(
+        &mut self,
+        now: Instant,
+        mut refresh: Refresh,
+        purchases: &StallPurchases,
+    ) -> Vec<(PaymentSource, SourceStatus)> {
+        let mut statuses = Vec::new();
         while refresh.sales.is_empty()
-            && let Some((source, (net_drawn, end))) = refresh.searches.pop_first()
+            && let Some((source, (status, end))) = refresh.searches.pop_first()
         {
-            let top_up = purchases.top_ups.values().find(|record| record.top_up.to_source().0 == source);
+            let top_up = purchases.find_top_up_by_source(&source);
             let foreign_drawn = top_up.and_then(|record| record.foreign_use).map_or(0, |used| used.net_drawn);
             let used = purchases.get_source_use(&source);
             // The stall's sum may include the held value, which would hide a refund.
-            if used.paid + used.held + foreign_drawn <= net_drawn {
+            if used.paid + used.held + foreign_drawn <= status.net_drawn {
                 continue;
             }
             let is_refundable = |(_, record): &(&Position, &PurchaseRecord)| {
@@ -221,14 +242,16 @@ impl Exchange {
             let sales = purchases.by_position.range(..end).rev().map(|(position, id)| (position, &purchases.by_id[id]));
             for (&position, record) in sales.filter(is_refundable).take(REFUND_BATCH_COUNT) {
                 refresh.sales.extend(self.ask_for_result(now, record));
-                refresh.searches.insert(source, (net_drawn, position));
+                refresh.searches.insert(source, (status, position));
             }
+            statuses.extend((refresh.sales.is_empty() && foreign_drawn > 0).then_some((source, status)));
         }
         if refresh.sources.is_empty() && refresh.sales.is_empty() {
             self.refreshed_at = Some(now);
         } else {
             self.refresh = Some(refresh);
         }
+        statuses
     }
 
     fn commit_purchases(&mut self, context: &Context, now: Instant) -> Result<bool> {

@@ -142,7 +142,7 @@ pub(crate) struct TopUpRecord {
 }
 
 /// The draws on a top-up that this device has not made.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ForeignUse {
     pub next_offset: Amount,
     pub net_drawn: Amount,

@@ -9,7 +9,7 @@ use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
     Amount, GroupId, Hash, PaymentSource, PublicKey, PurchaseTag, Rejection, SaleId, SaleRequest, SaleTerms, SecretKey,
-    TimestampMs,
+    SourceStatus, TimestampMs,
 };
 
 use super::funds::Funds;
@@ -48,6 +48,12 @@ pub(crate) fn find_source_key(
             tickets.iter().find(|held| held.bearer.ticket.key == *key).map(|held| held.bearer.seed.to_secret_key())
         }
     }
+}
+
+/// Returns the row that stores `foreign_use` in `record`, unless that changes nothing.
+fn build_top_up_row(record: &TopUpRecord, foreign_use: ForeignUse) -> Option<Row> {
+    let updated = TopUpRecord { foreign_use: Some(foreign_use), is_confirmed: true, ..record.clone() };
+    (updated != *record).then(|| Row::TopUp(Box::new(updated)))
 }
 
 impl Step<'_> {
@@ -89,13 +95,12 @@ impl Step<'_> {
                     answered.insert(record.id.clone(), record);
                 }
                 Output::SourceStatus { source: source @ PaymentSource::TopUp { series, .. }, status } => {
-                    let Some(record) = purchases.top_ups.get(series).filter(|each| each.foreign_use.is_none()) else {
-                        continue;
-                    };
-                    let used = purchases.get_source_use(source);
-                    let net_drawn = status.net_drawn.saturating_sub(used.paid + used.held);
-                    let foreign_use = Some(ForeignUse { next_offset: status.next_offset, net_drawn });
-                    rows.push(Row::TopUp(Box::new(TopUpRecord { foreign_use, is_confirmed: true, ..record.clone() })));
+                    let Some(record) = purchases.top_ups.get(series) else { continue };
+                    let (used, known) = (purchases.get_source_use(source), record.foreign_use.unwrap_or_default());
+                    // This is a lower bound: `status` may lack requests of this device, or hold refunds that it has not seen.
+                    let net_drawn = status.net_drawn.saturating_sub(used.paid + used.held).max(known.net_drawn);
+                    let foreign_use = ForeignUse { next_offset: status.next_offset.max(known.next_offset), net_drawn };
+                    rows.extend(build_top_up_row(record, foreign_use));
                 }
                 _ => {}
             }
@@ -103,6 +108,19 @@ impl Step<'_> {
         rows.extend(answered.into_values().map(|record| self.build_row(record)));
         rows.extend(self.credit_tickets(returns));
         rows
+    }
+
+    /// Credits each top-up with the refunds of other devices' sales. The device has read the refunds of all its own sales
+    /// from a source since that source's entry in `statuses`.
+    pub fn credit_foreign_refunds(self, statuses: &[(PaymentSource, SourceStatus)]) -> Vec<Row> {
+        let purchases = self.tables.customer.get_purchases(self.group_id);
+        let build_row = |(source, status): &(PaymentSource, SourceStatus)| {
+            let (record, used) = (purchases.find_top_up_by_source(source)?, purchases.get_source_use(source));
+            let known = record.foreign_use.filter(|_| used.held == 0 && used.signed_end <= status.next_offset)?;
+            let net_drawn = status.net_drawn.saturating_sub(used.paid).min(known.net_drawn);
+            build_top_up_row(record, ForeignUse { net_drawn, ..known })
+        };
+        statuses.iter().filter_map(build_row).collect()
     }
 
     /// Withdraws the purchases that waited for the result of `paid`.

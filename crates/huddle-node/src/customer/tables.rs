@@ -69,9 +69,15 @@ impl StallPurchases {
         self.top_ups.values().find(|record| record.id == *id)
     }
 
-    /// Returns whether the stall may have refunded something that this device counts as paid.
+    pub fn find_top_up_by_source(&self, source: &PaymentSource) -> Option<&TopUpRecord> {
+        let PaymentSource::TopUp { series, .. } = source else { return None };
+        self.top_ups.get(series)
+    }
+
+    /// Returns whether the stall may have refunded something that this device counts as paid, by itself or another device.
     pub fn has_refundable_value(&self) -> bool {
         self.source_uses.values().any(|used| used.paid > 0)
+            || self.top_ups.values().any(|record| record.foreign_use.is_some_and(|used| used.net_drawn > 0))
     }
 
     /// Changes the sums of the sources of `record` by its parts, with `apply` as addition or subtraction.

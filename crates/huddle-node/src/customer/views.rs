@@ -166,7 +166,8 @@ impl VisitReader<'_> {
             final_balance: (remaining + held) as i64,
             pending_outgoing: self.purchases.iter_open().map(|record| record.order.amount).sum(),
             spendable: if self.visit.state == VisitState::Dissolved { 0 } else { remaining },
-            is_current: self.is_refreshed || !self.purchases.has_refundable_value(),
+            is_current: self.is_refreshed
+                || !self.purchases.has_refundable_value() && self.purchases.top_ups.is_empty(),
             is_refreshing: self.is_refreshing,
         }
     }

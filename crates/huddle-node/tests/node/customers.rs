@@ -155,6 +155,15 @@ impl Scenario {
             Node::open(create_config(&self.customer.directory), self.channel.add_station(true)).unwrap();
     }
 
+    /// Opens a device that has only the customer's key.
+    fn open_second_device(&self) -> Device {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join("data")).unwrap();
+        let [source, target] = [&self.customer.directory, &directory].map(|each| each.path().join("data/identity.key"));
+        std::fs::copy(source, target).unwrap();
+        Device { node: Node::open(create_config(&directory), self.channel.add_station(true)).unwrap(), directory }
+    }
+
     /// Returns the code of a stall that replaces the scenario's, and the device of its till.
     async fn reopen_stall(&self) -> (ScannedCode, Device) {
         let staff = Device::open(self.channel.add_station(false));
@@ -373,6 +382,53 @@ async fn top_up_pays_first_and_continues_on_a_new_device() {
     scenario.customer.node.add_ticket(issue_ticket(1)).unwrap();
     scenario.complete_purchase("dinner", 45).await;
     assert_eq!((scenario.get_funds(), scenario.get_takings()), ((75, 0), 75));
+}
+
+/// Bug 1212: each device read the other's draws only once.
+#[tokio::test]
+async fn two_devices_of_one_key_show_what_is_left_of_their_top_up() {
+    let scenario = Scenario::start();
+    let (first, second, code) = (&scenario.customer, &scenario.open_second_device(), &scenario.code);
+    let top_up = TopUp::issue(scenario.stall.get_id(), first.node.get_public_key(), 50, 7, &get_issuer());
+    let visits = [first, second].map(|device| device.node.join_code(code, "").unwrap());
+    for (device, visit) in [first, second].into_iter().zip(&visits) {
+        visit.submit("top-up".parse().unwrap(), Request::TopUp { top_up: top_up.clone() }).unwrap();
+        wait_for_result(device, code, "top-up").await;
+    }
+    let assert_balances = async |expected: u64| {
+        for visit in &visits {
+            visit.wake().unwrap();
+            wait_until(|| visit.get_balance().unwrap().is_current).await;
+            assert_eq!(visit.get_balance().unwrap().spendable, expected);
+        }
+    };
+    let lunch_position = complete_purchase(first, code, "lunch", 20).await;
+    assert_balances(30).await;
+    let dinner_position = complete_purchase(second, code, "dinner", 10).await;
+
+    submit_purchase(first, code, "overlapping", 5).unwrap();
+    assert_eq!(wait_for_result(first, code, "overlapping").await.reason.as_deref(), Some("draw_overlap"));
+    wait_until(|| visits[0].get_balance().unwrap().spendable == 20).await;
+    assert_balances(20).await;
+
+    scenario.refund_sale(lunch_position, 7).await;
+    scenario.refund_sale(dinner_position, 4).await;
+    assert_balances(31).await;
+    complete_purchase(second, code, "remainder", 31).await;
+    assert_balances(0).await;
+    assert_eq!(scenario.get_takings(), 50);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 1214")]
+async fn withdrawn_id_reads_applied_once_another_device_has_paid_it() {
+    let scenario = Scenario::start();
+    let second = scenario.open_second_device();
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    scenario.complete_purchase("lunch", 30).await;
+    dissolve_group(&scenario.stall).await;
+    submit_purchase(&second, &scenario.code, "lunch", 30).unwrap();
+    assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.state, SubmissionState::Applied, "bug 1214");
 }
 
 #[tokio::test]
