@@ -39,12 +39,17 @@ pub fn answer_expense(world: &mut World) -> Option<()> {
 
 /// Submits an expense or a payment, often just after a member of a kitty has gone away without notice.
 fn submit_pending_entry(world: &mut World) -> Option<()> {
-    let (_, device, _) = world.choose_membership(is_kitty)?;
+    let (user, device, _) = world.choose_membership(is_kitty)?;
     if world.rng.random_bool(0.5) {
         world.trace(format_args!("FAULT {} is killed for a while", world.format_device(device)));
         world.stop_device(device);
         let duration = world.choose_duration(3000..20_000);
-        world.schedule_repair(duration, move |world| world.start_device(device, None));
+        world.schedule_repair(duration, move |world| {
+            // Only `reuse_device` runs two devices of one key, because their joins and leaves have no order.
+            if world.users[user].device == device {
+                world.start_device(device, None);
+            }
+        });
     }
     if world.rng.random_bool(0.5) { split_expense(world) } else { pay(world) }
 }

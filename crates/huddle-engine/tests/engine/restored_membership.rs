@@ -340,6 +340,25 @@ fn old_device_reports_a_leave_that_the_rejoin_of_its_replacement_supersedes() {
     assert_eq!(scenario.get_withdrawn_request(), None);
 }
 
+/// Bug 1211: no entry orders the requests of two devices, and a request that was acknowledged is not dropped.
+#[test]
+fn leave_that_a_second_device_has_not_sent_follows_a_later_join_of_the_first() {
+    let mut scenario = Scenario::with_member();
+    scenario.request_leave();
+    let backup = scenario.rejoin_without_neighbor();
+    scenario.topology = Topology::Connected;
+    let first_disk = scenario.network.replace_device(MEMBER, backup.into());
+    scenario.request_leave();
+    let second_disk = scenario.network.replace_device(MEMBER, first_disk);
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.network.replace_device(MEMBER, second_disk);
+    scenario.assert_outcome(false);
+}
+
 #[test]
 fn backup_that_can_date_the_history_executes_its_leave() {
     let mut scenario = Scenario::with_member();
