@@ -148,26 +148,34 @@ fn replace_key<T>(signed: Signed<T>, index: usize) -> Box<Signed<T>> {
     Box::new(Signed { key: derive_key(index).get_public_key(), ..signed })
 }
 
+/// Answers the handover queries of device 1 for 5 s, and returns whether its copy is then confirmed. The replies have the
+/// signature of `signer` and name the key of `claimed`. They have the query's salt only if `has_salt`.
+fn answer_handover_queries(network: &mut Network, (signer, claimed, has_salt): (usize, usize, bool)) -> bool {
+    let query_count = std::cell::Cell::new(0);
+    run_with_forger(network, 1, 5, |group, message| {
+        let Message::Replication(ReplicationMessage::HandoverQuery(query)) = message else { return Vec::new() };
+        query_count.set(query_count.get() + 1);
+        let held = Inventory { ranges: Vec::from_iter(std::iter::once(0..u64::MAX)), linked_epoch: u32::MAX };
+        let salts = if has_salt { vec![query.salt] } else { vec![None, Some([0; 8])] };
+        let sign_reply = |salt| Signed::sign(Confirmation { salt, held: held.clone() }, group, &derive_key(signer));
+        let replies = salts.into_iter().map(|salt| replace_key(sign_reply(salt), claimed));
+        replies.map(|signed| Message::Replication(ReplicationMessage::Confirmation(signed))).collect()
+    });
+    assert!(query_count.get() > 0, "device 1 sent no handover query");
+    !network.devices[1].engine.has_unconfirmed_copy()
+}
+
 #[test]
 fn only_a_fresh_signature_of_a_member_confirms_a_handover() {
-    let mut network = Network::form_group(3);
-    complete_leave(&mut network, 2);
-    network.devices[1].engine.leave(network.now).unwrap();
-    let now = network.now;
-    network.wait_until(1, |engine| engine.get_status(now).voter_count == 1);
-    // Each case has the signer, the key that the reply names, and whether the reply has the query's salt.
-    let cases = [(OUTSIDER, 0, true), (OUTSIDER, OUTSIDER, true), (2, 2, true), (0, 0, false), (0, 0, true)];
-    for (signer, claimed, has_salt) in cases {
-        run_with_forger(&mut network, 1, 5, |group, message| {
-            let Message::Replication(ReplicationMessage::HandoverQuery(query)) = message else { return Vec::new() };
-            let held = Inventory { ranges: Vec::from_iter(std::iter::once(0..u64::MAX)), linked_epoch: u32::MAX };
-            let salts = if has_salt { vec![query.salt] } else { vec![None, Some([0; 8])] };
-            let sign_reply = |salt| Signed::sign(Confirmation { salt, held: held.clone() }, group, &derive_key(signer));
-            let replies = salts.into_iter().map(|salt| replace_key(sign_reply(salt), claimed));
-            replies.map(|signed| Message::Replication(ReplicationMessage::Confirmation(signed))).collect()
-        });
-        let is_confirmed = !network.devices[1].engine.has_unconfirmed_copy();
-        assert_eq!(is_confirmed, (signer, has_salt) == (0, true), "signer = {signer}, has_salt = {has_salt}");
+    // Each case has its own group, because a leaver stops asking after 12 queries without a valid reply.
+    for invalid_reply in [(OUTSIDER, 0, true), (OUTSIDER, OUTSIDER, true), (2, 2, true), (0, 0, false)] {
+        let mut network = Network::form_group(3);
+        complete_leave(&mut network, 2);
+        network.devices[1].engine.leave(network.now).unwrap();
+        let now = network.now;
+        network.wait_until(1, |engine| engine.get_status(now).voter_count == 1);
+        assert!(!answer_handover_queries(&mut network, invalid_reply), "invalid_reply = {invalid_reply:?}");
+        assert!(answer_handover_queries(&mut network, (0, 0, true)), "invalid_reply = {invalid_reply:?}");
     }
 }
 

@@ -9,7 +9,7 @@ use huddle_ledger::{Proof, verify_proof_file};
 use huddle_store::MemoryDisk;
 use huddle_types::{Admission, BearerTicket, DirectVerifier, KeySeed};
 
-use crate::network::{Network, derive_key};
+use crate::network::{Disk, Network, derive_key};
 
 const VICTIM: usize = 3;
 
@@ -101,20 +101,36 @@ fn customer_that_backfills_no_record_halts_on_a_rewritten_log() {
     assert!(meet_clones(&network, &mut clones).contains("subtrees"), "the totals showed the rewrite");
 }
 
+/// Runs the victim on `disk` until it has installed the last checkpoint of `clones`, and returns its disk.
+///
+/// The victim's events can prove a clone's fork, which would cost `clones` their quorum. So it meets only a temporary copy of
+/// one clone, which has no quorum to extend their history.
+fn fetch_checkpoint(clones: &mut Network, disk: &Disk) -> Disk {
+    let mut visit = Network { now: clones.now, devices: Vec::new() };
+    let disks = clones.devices.iter().map(|device| &device.disk).chain([disk]);
+    disks.for_each(|disk| visit.add_device(disk.create_copy(), Engine::open));
+    let count_missing_entries =
+        |visit: &Network| visit.devices[VICTIM].engine.get_status(visit.now).missing_entry_count;
+    let (previous_count, deadline) = (count_missing_entries(&visit), visit.now + Duration::from_secs(60));
+    while count_missing_entries(&visit) <= previous_count {
+        assert!(visit.now < deadline, "the victim has installed no checkpoint");
+        visit.run_with_filter(Duration::from_millis(10), |source, destination| {
+            matches!((source, destination), (0, VICTIM) | (VICTIM, 0))
+        });
+    }
+    visit.run_with_filter(Duration::from_secs(1), |_, _| false);
+    assert_ne!(visit.devices[VICTIM].engine.get_phase(), Phase::Halted);
+    clones.run_for(visit.now - clones.now);
+    visit.devices.pop().unwrap().disk
+}
+
 #[test]
 fn proof_of_a_rewrite_survives_restarts_and_a_second_checkpoint() {
     let (mut network, mut clones) = create_branches();
     raise_totals(&mut network, &mut clones, 1);
     let mut disk = network.devices.pop().unwrap().disk;
     for visit in 0..2 {
-        clones.add_device(disk.create_copy(), Engine::open);
-        let now = clones.now;
-        let count_missing_entries = |engine: &Engine| engine.get_status(now).missing_entry_count;
-        let previous_count = count_missing_entries(&clones.devices[VICTIM].engine);
-        clones.wait_until(VICTIM, |engine| count_missing_entries(engine) > previous_count);
-        clones.run_with_filter(Duration::from_secs(1), |_, destination| destination != VICTIM);
-        assert_ne!(clones.devices[VICTIM].engine.get_phase(), Phase::Halted);
-        disk = clones.devices.pop().unwrap().disk;
+        disk = fetch_checkpoint(&mut clones, &disk);
         (0..200).for_each(|index| clones.complete_transfer(0, &format!("absent-{visit}-{index}"), 1, 1));
     }
     clones.add_device(disk.create_copy(), Engine::open);

@@ -478,11 +478,16 @@ fn idle_group_with_over_512_active_accounts_archives_some_for_a_revival() {
     let payee = FIRST_VISITOR_INDEX + 1;
     network.add_checkpoint(&[], 1);
     network.archive_accounts(payee..payee + 1, &[]);
-    while network.devices[0].engine.list_members().len() < 512 {
-        let expected_count = network.devices[0].engine.list_members().len() + 150;
-        network.inject_visitors(150);
+    // A new checkpoint postpones the next periodic one, which would archive the visitors.
+    network.add_checkpoint(&[], 1);
+    let count_accounts = |network: &Network| network.devices[0].engine.list_members().len();
+    while count_accounts(&network) < 513 {
+        let expected_count = (count_accounts(&network) + 150).min(513);
+        network.inject_visitors(expected_count - count_accounts(&network));
         network.wait_until(0, |engine| engine.list_members().len() == expected_count);
     }
+    network.run_for(Duration::from_secs(10));
+    assert_eq!((count_accounts(&network), network.is_archived(payee)), (513, true));
     network.start_request(0, "payment", build_transfer(payee, 1));
     network.wait_until(0, |engine| engine.list_pending_submissions().is_empty());
     assert_eq!(network.read_submission(0, "payment").reason.as_deref(), Some("recipient_closed"));

@@ -99,10 +99,16 @@ impl Stall {
 fn purchase_whose_ordering_an_outage_interrupts_is_late_wherever_it_was_not_shown_in_time() {
     for seller in [None, Some(0)] {
         let mut late_count = 0;
-        for delay_ms in (0..1000).step_by(50) {
+        // An outage starts at every step of the network until all staff show the sale, and at every fifth after that.
+        let mut is_shown_everywhere = false;
+        for delay_ms in (0..1000).step_by(10) {
+            if is_shown_everywhere && delay_ms % 50 != 0 {
+                continue;
+            }
             let mut stall = Stall::open_idle(4);
             stall.sign_lunch(seller);
             stall.network.run_for(Duration::from_millis(delay_ms));
+            is_shown_everywhere = (0..stall.customer).all(|index| stall.find_lunch(index).is_some());
             stall.run_without(&[2, 3], 90);
             late_count += usize::from(stall.check_late_sale_rule(seller, |_| (), &format!("delay_ms = {delay_ms}")));
         }
