@@ -79,8 +79,9 @@ drains slowly, and a wrong channel estimate keeps it. Seeds 23 and 24 estimated 
 
 ## Next
 
-1. `busy_stall`: use the supplied bitrate while a crowd suppresses trains, if the measurement is within its error of it. Not measured. A longer takeover
-   timeout under a full queue cut seed 23's duplicates from 171 to 148 event bytes per purchase and its p99 to 18 s, but seed 24 went to 60 s.
+1. `busy_stall`: use the supplied bitrate while a crowd suppresses trains, if the measurement is within its error of it (`apply_model_limits`), and
+   wait four times as long for a takeover under a full queue. Together they took seeds 21 to 24 from p99 4.8, 3.7, 25 and 46 s to 4.8, 3.4, 6.0 and 3.8 s. The longer
+   timeout alone cut seed 23's duplicates from 171 to 148 event bytes per purchase and its p99 to 18 s, but seed 24 went to 60 s.
 2. A recent payer's request and event repeat the ticket's key, which is 32 of 118 bytes.
 3. `arena`: an idle stall's summaries take 450 bytes per purchase, and the detection of missing voters depends on their rate. A voter's last repair frame could share a datagram with its share, for about 400 more.
 4. Staff without a vote could relay a customer's frames. Nothing is built.
