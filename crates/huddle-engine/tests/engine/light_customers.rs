@@ -491,18 +491,23 @@ fn dissolved_stall_says_that_a_lost_request_is_never_ordered() {
     }
 }
 
+/// Dissolves a stall of four, and then sends `request` while the shares of two voters are lost.
+fn dissolve_and_drop_first_shares(stall: &mut Stall, request: &SaleRequest) {
+    stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+    stall.run_for(Duration::from_secs(60));
+    stall.resume_request(request);
+    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Dissolved).then_some(()));
+    stall.muted = vec![0, 1];
+    stall.run_for(Duration::from_secs(5));
+    stall.muted.clear();
+}
+
 /// Bug 1021: after the first share the customer only polled, and no index holds such a result.
 #[test]
 fn dissolved_stall_s_result_arrives_although_its_first_shares_are_lost() {
     let mut stall = Stall::open(4);
     let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
-    stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
-    stall.run_for(Duration::from_secs(60));
-    stall.resume_request(&request);
-    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Dissolved).then_some(()));
-    stall.muted = vec![0, 1];
-    stall.run_for(Duration::from_secs(5));
-    stall.muted.clear();
+    dissolve_and_drop_first_shares(&mut stall, &request);
     assert_eq!(stall.wait_for_result(), SaleResult::NeverOrdered);
 }
 
@@ -514,13 +519,7 @@ fn dissolved_stall_repeats_the_result_of_a_paid_purchase_although_its_first_shar
     stall.resume_request(&paid_request);
     let SaleResult::Applied { position, .. } = stall.wait_for_result() else { panic!("the purchase is not applied") };
     let request = stall.sign_request(&issue_ticket(1), 0, 0, 100);
-    stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
-    stall.run_for(Duration::from_secs(60));
-    stall.resume_request(&request);
-    stall.wait_for(|stall| (stall.get_stall_state() == StallState::Dissolved).then_some(()));
-    stall.muted = vec![0, 1];
-    stall.run_for(Duration::from_secs(5));
-    stall.muted.clear();
+    dissolve_and_drop_first_shares(&mut stall, &request);
     assert_eq!(stall.wait_for_result(), SaleResult::Repeated { position, rejection: None });
 }
 
