@@ -8,6 +8,8 @@ use super::plan::{GroupKind, GroupPlan, Plan};
 const PEAK_COST: usize = 8;
 /// An emulator takes the CPU time of one in this many of its stations.
 const STATIONS_PER_EMULATOR_COST: usize = 4;
+/// A shard that would exceed this multiple of the mean device count is chosen last: quiet devices take memory too.
+const MAX_DEVICE_COUNT_RATIO: f64 = 1.5;
 
 /// A shard, and an index that is unique among its devices or among its emulators.
 #[derive(Clone, Copy)]
@@ -37,6 +39,8 @@ impl Placement {
         let mut placement = Self::default();
         let mut loads = vec![ShardLoad::default(); shard_count];
         let mut shards: Vec<usize> = (0..shard_count).collect();
+        let device_count = BTreeSet::from_iter(plan.groups.iter().flat_map(GroupPlan::iter_devices)).len();
+        let max_device_count = (MAX_DEVICE_COUNT_RATIO * device_count as f64 / shard_count as f64).ceil() as usize;
         for (channel, groups) in plan.groups.chunks(plan.scenario.groups_per_channel).enumerate() {
             let devices: BTreeSet<_> = groups.iter().flat_map(GroupPlan::iter_devices).collect();
             if devices.is_empty() {
@@ -49,7 +53,9 @@ impl Placement {
             loads[shard].emulator_count += 1;
             loads[shard].cost += device_cost * devices.len() / STATIONS_PER_EMULATOR_COST;
 
-            shards.sort_by_key(|&shard| loads[shard].cost);
+            let added_count = devices.len().div_ceil(plan.scenario.shards_per_channel.min(shard_count));
+            shards
+                .sort_by_key(|&shard| (loads[shard].device_count + added_count > max_device_count, loads[shard].cost));
             for (device, &shard) in
                 devices.into_iter().zip(shards.iter().take(plan.scenario.shards_per_channel).cycle())
             {
