@@ -99,7 +99,6 @@ fn voters_whose_turns_queue_behind_probe_trains_are_not_suspended() {
 }
 
 #[test]
-#[should_panic(expected = "bug 478")]
 fn no_present_voter_of_forty_is_suspended_at_250_kbit_per_s() {
     let settings = "
         duration_s = 10

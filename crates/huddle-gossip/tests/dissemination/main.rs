@@ -6,6 +6,7 @@ mod network;
 mod relays;
 mod unicast;
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use huddle_gossip::wire::{Detail, ExplicitEvent, Frame, Pull, RequestedRange, Section};
@@ -33,6 +34,16 @@ fn assert_convergence_among(network: &mut Network, duration: Duration, is_includ
     assert!(orders.iter().all(|order| order.starts_with(shortest)));
     let unordered: Vec<_> = expected.iter().filter(|&&id| shortest.iter().all(|event| event.id != id)).collect();
     assert!(unordered.is_empty(), "some member has not ordered {unordered:?}");
+}
+
+/// Runs `test`, and prefixes its failure with `bug_name` only if the failure is that a member has not ordered an event.
+fn attribute_unordered_events(bug_name: &str, test: impl FnOnce()) {
+    if let Err(payload) = catch_unwind(AssertUnwindSafe(test)) {
+        match payload.downcast_ref::<String>().filter(|message| message.starts_with("some member has not ordered")) {
+            Some(message) => panic!("{bug_name}: {message}"),
+            None => resume_unwind(payload),
+        }
+    }
 }
 
 fn start_network(member_count: u32, config: RadioConfig) -> Network {

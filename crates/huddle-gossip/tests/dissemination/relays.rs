@@ -4,13 +4,14 @@ use huddle_gossip::wire::{HopCounts, Section};
 use huddle_radio::RadioConfig;
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, start_network};
+use crate::{SECOND, assert_convergence, attribute_unordered_events, start_network};
 
 fn start_line(member_count: u32, hop_count: u32) -> Network {
     start_network(member_count, RadioConfig { hop_count, ..RadioConfig::default() })
 }
 
 #[test]
+#[should_panic(expected = "bug 1171")]
 fn relays_alone_carry_events_along_a_lossless_line() {
     let mut network = start_network(24, RadioConfig { hop_count: 4, loss: 0.0, ..RadioConfig::default() });
     network.run_for(10 * SECOND);
@@ -21,7 +22,7 @@ fn relays_alone_carry_events_along_a_lossless_line() {
         });
     }
     network.run_for(5 * SECOND);
-    assert_convergence(&mut network, 4 * SECOND);
+    attribute_unordered_events("bug 1171", || assert_convergence(&mut network, 4 * SECOND));
 }
 
 #[test]

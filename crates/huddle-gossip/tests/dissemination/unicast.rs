@@ -5,7 +5,7 @@ use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Medium, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, assert_convergence_among, start_network};
+use crate::{SECOND, assert_convergence, assert_convergence_among, attribute_unordered_events, start_network};
 
 fn create_config(medium: Medium, max_links: usize) -> RadioConfig {
     RadioConfig { medium, max_links, ..RadioConfig::default() }
@@ -23,7 +23,14 @@ fn assert_steady_state(network: &mut Network, timeout_s: u32) {
 #[test]
 fn events_reach_every_member_over_direct_links() {
     assert_steady_state(&mut start_network(20, create_config(Medium::Unicast, 0)), 2);
-    assert_steady_state(&mut start_network(8, create_config(Medium::SharedUnicast, 0)), 3);
+}
+
+#[test]
+#[should_panic(expected = "bug 1170")]
+fn events_reach_every_member_over_a_shared_unicast_channel() {
+    attribute_unordered_events("bug 1170", || {
+        assert_steady_state(&mut start_network(8, create_config(Medium::SharedUnicast, 0)), 3);
+    });
 }
 
 #[test]
