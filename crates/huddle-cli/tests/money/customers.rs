@@ -123,6 +123,31 @@ async fn visited_stall_is_not_the_default_group_of_a_member() {
     assert_eq!(ada.run_line("status --group Tacos").await["is_visit"], true);
 }
 
+/// Bug 1180. The second ticket is unused, so the stall would accept it under either kind of code.
+#[tokio::test]
+async fn id_is_refused_under_the_other_kind_of_code_after_a_restore_or_a_deletion() {
+    for is_first_with_ledger in [true, false] {
+        let mut market = Market::start(Network::start().await).await;
+        market.ada.run_line(format!("ticket add {}", market.operator.read_csv("tickets.csv")[1]["ticket"])).await;
+        market.run_script("cp -a Ada backup");
+        let ledger_code = market.till.run_text(&["invite", "--stall", "--with-ledger"]).await.trim().to_owned();
+        let [first_code, second_code] =
+            if is_first_with_ledger { [ledger_code, market.code.clone()] } else { [market.code.clone(), ledger_code] };
+        let first_line = format!("buy {first_code} 50 --id lunch");
+        let position = market.ada.run_line(&first_line).await["position"].take();
+        if is_first_with_ledger {
+            market.ada.process.kill().await.unwrap();
+            market.run_script("rm -r Ada; cp -a backup Ada");
+            market.ada = market.network.start_phone("Ada").await;
+        } else {
+            market.ada.run_line("delete").await;
+        }
+        market.ada.expect_error(&["buy", &second_code, "50", "--id", "lunch"], "ambiguous_group").await;
+        assert_eq!(market.ada.run_line(&first_line).await["position"], position);
+        assert_eq!(market.list_sales().await.len(), 1);
+    }
+}
+
 /// The delay before each kill sweeps the exchange, which takes two round trips of 40 ms.
 #[tokio::test]
 async fn kills_and_restores_during_purchases_pay_each_id_once_and_conserve_the_ticket() {

@@ -1,7 +1,7 @@
 //! The calls of a customer: pay a stall's code, and read the purchases, the balance and the next action.
 
 use huddle_engine::{
-    CustomerSummary, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
+    CustomerSummary, Engine, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
 };
 use huddle_ledger::Proof;
 use huddle_types::{CustomerCode, GroupId, SaleReceipt};
@@ -65,6 +65,9 @@ impl Node {
         self.check_unknown_code(code)?;
         let order = Order::new(request, name, genesis.founder, is_further_order)?;
         let visit = Group::from_visit(group_id, context.clone());
+        if visit.get_submission(&id).is_err() {
+            self.check_member_submissions(group_id, &id, &order.request)?;
+        }
         visit.wait_for_refunds(&code.stall, &id, &order).await?;
         let _guard = context.stalls.lock_purchases();
         if visit.get_submission(&id).is_err() {
@@ -72,6 +75,16 @@ impl Node {
         }
         context.customer.submit_purchase(context, &code.stall, &id, order, is_new_id)?;
         visit.get_submission(&id)
+    }
+
+    /// Refuses the new purchase `id` if a lost or deleted store of `group_id` has submitted it as a member. The stall does
+    /// not relate a member's entry to a customer's request.
+    fn check_member_submissions(&self, group_id: GroupId, id: &SubmissionId, request: &Request) -> Result<()> {
+        let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
+        if self.device.context.store.lock_tables().iter_submission_groups(&fingerprints).any(|each| each == group_id) {
+            return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id });
+        }
+        Ok(())
     }
 
     /// Verifies `code`, unless the device has stored the same one.

@@ -195,7 +195,7 @@ impl Node {
     }
 
     /// Refuses the new purchase `id` if another stall of the vendor of `genesis`, of which this device has or had a store,
-    /// has a pending purchase or may have been paid under `id`.
+    /// has a pending purchase or may have been paid under `id`, or if a deleted visit of this stall may have paid under `id`.
     pub(super) fn check_other_groups(
         &self,
         genesis: &Genesis,
@@ -203,8 +203,14 @@ impl Node {
         request: &Request,
         is_new_id: bool,
     ) -> Result<()> {
+        let group_id = genesis.compute_group_id();
+        let tables = self.device.context.store.lock_tables();
+        if tables.customer.get_purchases(group_id).by_id.get(id).is_some_and(|record| record.may_be_paid()) {
+            return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id });
+        }
+        drop(tables);
         if let Some(vendor) = &genesis.extension.vendor {
-            self.device.context.stalls.supersede_purchases(vendor.key, genesis.compute_group_id(), id)?;
+            self.device.context.stalls.supersede_purchases(vendor.key, group_id, id)?;
         }
         match self.find_purchase_at_other_stall(genesis, id, request, is_new_id)? {
             Some(group_id) => Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id }),
