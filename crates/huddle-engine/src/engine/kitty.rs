@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use huddle_ledger::{PrepareError, build_expense, split_expense};
 use huddle_link::Recipient;
-use huddle_types::{AccountId, Amount, Item, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey};
+use huddle_types::{
+    AccountId, Amount, InclusionProof, Item, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, Transfer,
+    TransferDetails,
+};
 
 use super::Engine;
 use super::requests::Unprepared;
@@ -12,7 +15,7 @@ use crate::carry::is_event_live;
 use crate::message::{Message, PendingMessage};
 use crate::pending_pool::{QuorumState, compute_byte_interval};
 use crate::presence::STALL_TIMEOUT;
-use crate::{Error, Participant, Result};
+use crate::{Error, Participant, Request, Result};
 
 impl Engine {
     /// Returns this account's id. Before the join is final it returns an id that no account has.
@@ -106,6 +109,19 @@ impl Engine {
             self.store.build_inclusion_proof(position, self.ledger.get_checkpointed_length()).map_err(Error::from)?;
         let payment = (position, &record, proof);
         defer_if_pending(self.ledger.prepare_refund(self.get_own_id(), payment, amount, memo, iter_pending()))
+    }
+
+    /// Returns a plain transfer with the effect on debts of the refund `request`, whose payment is in no checkpoint yet.
+    /// Only a quorum certifies one. `earlier` has the refunds that this function has already estimated, and gets this one.
+    pub(super) fn estimate_refund(&self, request: &Request, earlier: &mut Vec<Operation>) -> Option<Operation> {
+        let Request::Refund { position, amount, reference } = request else { return None };
+        let (record, memo) = (self.get_final_record(*position).ok()?, reference.parse::<Memo>().ok()?);
+        let payment = (*position, &record, Some(InclusionProof::default()));
+        let pending = self.outbox.iter_operations(self.get_final_nonce()).chain(earlier.iter());
+        let refund = self.ledger.prepare_refund(self.get_own_id(), payment, *amount, memo.clone(), pending).ok()?;
+        let &Operation::Transfer(Transfer { payee, amount, .. }) = &refund else { return None };
+        earlier.push(refund);
+        Some(Operation::Transfer(Transfer::new(payee, amount, TransferDetails { memo, ..TransferDetails::default() })))
     }
 
     /// Returns whether the missing record at `position` may be a payment to this account, or a sale of its stall.

@@ -173,6 +173,7 @@ impl Engine {
             .chain(unordered.filter_map(|(account, item)| Some((account, item.get_entries()?))))
             .chain(self.pending_pool.iter_runs());
         let mut provisional = ProvisionalLedger::new(&self.ledger, runs);
+        let mut estimated_refunds = Vec::new();
         for (index, client) in self.outbox.iter_unassigned() {
             let tag = client.compute_tag();
             // Another store of this key may have signed or executed the request.
@@ -181,7 +182,8 @@ impl Engine {
                 || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag));
             if !may_be_counted
                 && self.find_refusal(index).is_none()
-                && let Ok(operation) = self.prepare_operation(&client.request)
+                && let Some(operation) = (self.prepare_operation(&client.request).ok())
+                    .or_else(|| self.estimate_refund(&client.request, &mut estimated_refunds))
             {
                 provisional.execute_unsigned_entry(own_id, tag, operation);
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
+use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState, WaitReason};
 
 use crate::network::{Network, derive_key};
 
@@ -143,6 +143,28 @@ fn pending_payment_is_not_spendable_by_its_payee() {
     assert_eq!((read_debts(payee).is_provisional, list_nets(&read_debts(payee))[1]), (true, 700));
     assert_eq!((payee.get_balance().final_balance, payee.get_balance().spendable), (0, 1_000_000));
     assert!(payee.export_statement(network.now).unwrap().debts.unwrap().payments.is_empty());
+}
+
+/// Bug 1181. The second refund exceeds what the first leaves.
+#[test]
+fn pending_refund_of_a_payment_without_a_checkpoint_counts_once() {
+    let mut network = form_idle_kitty();
+    let payment_id = network.submit_transfer(0, "loan", 1, 700);
+    network.run_for(STEP);
+    let position = network.devices[0].engine.get_submission(&payment_id).unwrap().position.unwrap();
+    for (id, amount) in [("first", 300), ("second", 500)] {
+        let request = Request::Refund { position, amount: Some(amount), reference: String::new() };
+        network.devices[1].engine.submit(network.now, id.parse().unwrap(), request).unwrap();
+    }
+    network.run_with_awake_devices(&[0, 1], STEP);
+    let engine = &network.devices[1].engine;
+    let waiting_for = engine.get_submission(&"first".parse().unwrap()).unwrap().waiting_for;
+    assert_eq!(waiting_for, Some(WaitReason::RefundedPayment));
+    assert_eq!((read_debts(engine).is_provisional, list_nets(&read_debts(engine))[1]), (true, 400));
+
+    network.run_for(Duration::from_secs(60));
+    let debts = read_debts(&network.devices[1].engine);
+    assert_eq!((debts.is_provisional, list_nets(&debts)[1]), (false, 400));
 }
 
 #[test]
