@@ -36,7 +36,7 @@ a sole till restored from a backup, a lost till with stale staff and `stall reop
 
 Four seeded runs had 5 members and 18 payments or expenses each, 7 of them without a quorum. Each went through declines, restarts, a continuation, the old group's
 revival, payments of shares and both dissolutions; two also restored a backup from before the continuation. All 214 comparisons of `debts` with a model agreed within 12 s,
-as did the sum of the statements. No pending amount changed a final balance or raised a spendable one.
+as did the sum of the statements. One run was repeated after an error of the checker. No pending amount changed a final balance or raised a spendable one.
 
 Directed cases with 4 members: a pending share payment, decline, withdrawal, refund, repayment and payment beyond the credit limit; sleeping phones; two sibling
 continuations; a wiped and a restored author; and an id repeated in the new group.
