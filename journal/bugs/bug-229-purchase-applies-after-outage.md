@@ -31,3 +31,16 @@
   `own_purchase_of_a_voter_that_has_just_lost_its_quorum_lapses` and
   `purchase_that_arrives_after_the_loss_of_the_quorum_applies_only_if_that_returns_in_time`.
   `purchase_whose_ordering_an_outage_interrupts_is_late_wherever_it_was_not_shown_in_time` tests the second fix.
+
+## Customers without a ledger
+
+The first fix does not cover sale requests: the customer checks for a quorum, and the carrier does not. The interval therefore also holds the
+customer's 2 s of presence, and the tester's script fails again. Staff still see such a sale as late.
+
+The test reviewer, a model, let `awaits_quorum` cover `Item::Sale`, and the script passed. That is not in the code, because it costs a round trip at
+an idle stall with several voters. On 60 s of `market`, seeds 1 to 3:
+
+| Carrier's check | p50 | p99 | Airtime |
+| --- | --- | --- | --- |
+| None | 0.80 to 0.84 s | 1.9 to 2.1 s | 54 to 60% |
+| With it | 1.09 to 1.22 s | 2.8 to 3.8 s | 61 to 68% |

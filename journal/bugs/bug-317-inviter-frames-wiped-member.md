@@ -8,7 +8,7 @@ Found by the core tester, a model. The member joined with an invite from a copy 
 
 **Test.** `wiped_member_does_not_sign_under_its_former_id_on_the_branch_of_a_dishonest_inviter`.
 
-**Costs and dropped attempts.** The founder can still do this to a member on a new device, because it can sign a chain from genesis alone.
+**Costs and dropped attempts.** Without [tags](#tags), the founder can still do this to a member on a new device, because it can sign a chain from genesis alone.
 
 **On a device that has only the key,** no rule helps while the roster alone chooses ids. That assumes that an honest first join on an empty device gets a vote, that a fork proof is any
 two different headers of one key with one id and sequence, and that such a proof expels (P5).
