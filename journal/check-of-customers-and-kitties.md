@@ -2,7 +2,7 @@
 
 A model that wrote none of the code drove real `huddle` processes through the command line and HTTP, recorded each answer, and compared the record with the
 [customer's page](../docs/customers.md), the [operator's guide](../docs/operator-guide.md) and the [kitty page](../docs/kitties.md).
-It used a development build from before the fixes below. It found bugs [1180](bugs/bug-1180-id-paid-under-both-kinds-of-code.md) and
+It used development builds, from before the fixes except under [Repetition](#repetition). It found bugs [1180](bugs/bug-1180-id-paid-under-both-kinds-of-code.md) and
 [1181](bugs/bug-1181-pending-refund-omitted-from-debts.md), both in directed cases, and wrote their fixes, which nobody else has reviewed.
 
 ## Customers under load
@@ -26,7 +26,7 @@ Every id was repeated at least once.
 | Value is paid, returned or held | After healing nothing is pending, and each purchase shows its refunds |
 | Settlement is exact | Each payout, each customer's leftover and each top-up's remainder equal the record and the device's display, with and without receipts |
 
-Every purchase in these runs was paid, so rejections were covered only by the directed cases. Five earlier runs failed on errors of the checker. In a sixth, a till
+Every purchase in these runs was paid. Five earlier runs failed on errors of the checker. In a sixth, a till
 received a SIGHUP that the test did not send while another was restored, and the stall had no quorum. It was repeated with its seed, as row 3.
 
 Directed cases, run once each: an id under both kinds of code (5 orders), a second device with the key, a moved backup with a top-up, block and reissue,
@@ -41,6 +41,20 @@ as did the sum of the statements. One run was repeated after an error of the che
 Directed cases with 4 members: a pending share payment, decline, withdrawal, refund, repayment and payment beyond the credit limit; sleeping phones; two sibling
 continuations; a wiped and a restored author; and an id repeated in the new group.
 
+## Repetition
+
+After these fixes and those of bugs 1210 and 1212, the load also had second attempts, a 10 s deadline and 30 price codes that customers competed for.
+
+| Staff of the first stall | Purchases | Paid | Rejected | Withdrawn | Differences in amounts |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 478 | 359 | 110 | 9 | 0 |
+| 1, settled from receipts | 446 | 318 | 109 | 19 | 0 |
+| 4, one restored 8 times | 384 | 284 | 97 | 3 | 0 |
+
+**In the last row `settle` exited with 3 instead of 0, and the checker did not record the cause.** Three more runs of that seed exited with 0. The checker saves a
+statement on another device as soon as `dissolve` returns, and in a separate trial 2 of 18 such statements were still `NOT CLOSED`. That is the likely cause, but is not proven.
+A fifth kitty run agreed in all 55 comparisons.
+
 ## Seen and left
 
 - A second device with only the key gets a purchase's first result, but not its later refund, although `wake` says that it has all refunds. The paying device gets it.
@@ -49,5 +63,5 @@ continuations; a wiped and a restored author; and an id repeated in the new grou
 
 ## Not tried
 
-Power loss, full disks, clock changes, unicast and multicast, price codes and late sales, second attempts without `--further-order`, a roster change during
+Power loss, full disks, clock changes, unicast and multicast, late sales, a roster change during
 purchases other than by a restore, guests and weights, a third generation of a kitty, the wallet, and Kotlin.
