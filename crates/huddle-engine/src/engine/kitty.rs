@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use huddle_ledger::{PrepareError, build_expense, split_expense};
 use huddle_link::Recipient;
 use huddle_types::{
-    AccountId, Amount, InclusionProof, Item, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, Transfer,
+    AccountId, Amount, InclusionProof, Item, MAX_VOTERS, Medium, Memo, Name, Operation, Position, PublicKey, Transfer,
     TransferDetails,
 };
 
@@ -16,6 +16,10 @@ use crate::message::{Message, PendingMessage};
 use crate::pending_pool::{QuorumState, compute_byte_interval};
 use crate::presence::STALL_TIMEOUT;
 use crate::{Error, Participant, Request, Result};
+
+/// On a shared unicast channel, a member hears only the hub, and ordering can take this many periods of seconds each.
+/// A shorter stall is no sign of a missing quorum there, and each summary would cost a copy per neighbor.
+const SHARED_UNICAST_STALL_PERIODS: u32 = 8;
 
 impl Engine {
     /// Returns this account's id. Before the join is final it returns an id that no account has.
@@ -149,10 +153,13 @@ impl Engine {
         }
     }
 
-    fn get_quorum_state(&self) -> QuorumState {
+    fn get_quorum_state(&mut self) -> QuorumState {
+        let period_count = if self.medium == Medium::SharedUnicast { SHARED_UNICAST_STALL_PERIODS } else { 0 };
+        let missing_at = self.progress.get_stall_time().map(|time| time + self.gossip.get_period() * period_count);
         if self.progress.ordered_at.is_some_and(|time| self.now < time + STALL_TIMEOUT) {
             QuorumState::Ordering
         } else if self.progress.is_stalled(self.now)
+            && self.check_timer(missing_at)
             && self.compute_quorum_shortfall(&self.list_missing_voters(self.now)) > 0
         {
             QuorumState::Missing
