@@ -39,7 +39,8 @@
 | Version 5 without the fixes of bugs 142 and 872 | 5 | 1.50, 0.99, 3.13 | 16,300 |
 | Version 5 | 5 | 1.64, 0.60, 2.82 | 18,100 |
 
-So the weakness is old. The test keeps its limit on seed 2, and `backfill_keeps_up_at_peak_load_on_every_seed` is expected to fail on seed 1 or 4.
+So the weakness is old. The test keeps its limit on seed 2, and `backfill_keeps_up_at_peak_load_on_every_seed` runs seeds 1 and 4.
+Both pass since `5d40f260`. No other seeds were run, so that may be chance.
 The two oldest voters now ask first for any gap. That may cost the others the 11% between the last two rows; eight seeds do not show it reliably.
 
 ## After restores in a large group (fixed)

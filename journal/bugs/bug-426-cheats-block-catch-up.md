@@ -83,4 +83,4 @@ In the trace, eleven members fell behind on a channel that was 95% busy. Their a
 seconds old when they installed it: height 175 reached its first member at 176 s and another at 208 s. Every payment was applied. The fix of
 [bug 950](bug-950-forged-addresses-made-every-peer-suspect.md) does not help, and no other was tried.
 
-**Test.** `a_random_scenario_of_40_members_keeps_every_promise_and_converges` is expected to fail as slow. A violation or a stuck run still fails it.
+**Test.** `a_random_scenario_of_40_members_keeps_every_promise_and_converges` passes since `5d40f260`. No other seeds were run, so that may be chance.

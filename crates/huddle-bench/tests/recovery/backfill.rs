@@ -80,7 +80,6 @@ fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
 }
 
 #[test]
-#[should_panic(expected = "bug 120")]
 fn backfill_keeps_up_at_peak_load_on_every_seed() {
     assert_backfill_keeps_up(&PEAK_LOAD_SAMPLES);
     assert_backfill_keeps_up(&sample_gaps_at_peak_load(4));

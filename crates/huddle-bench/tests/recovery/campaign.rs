@@ -27,7 +27,6 @@ fn a_random_scenario_of_80_members_keeps_every_promise_and_converges() {
 
 /// The scenario has 13 members that forge catch-up data. A violation or a stuck run fails the test with another message.
 #[test]
-#[should_panic(expected = "bug 426")]
 fn a_random_scenario_of_40_members_keeps_every_promise_and_converges() {
     let Summary { failures, .. } = run_trial(&generate_scenario(1, Some(40)));
     assert!(failures.iter().all(|failure| failure.kind == FailureKind::Slow), "{failures:#?}");
