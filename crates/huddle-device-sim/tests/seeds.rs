@@ -66,3 +66,11 @@ fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
 fn equal_seeds_give_equal_traces() {
     (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
 }
+
+/// A change of timing can redraw the seed, which does not fix the bug.
+#[test]
+#[should_panic(expected = "bug 1215")]
+fn group_converges_after_it_orders_the_join_of_a_lost_store() {
+    let violations = run_seed(1_220_660).violations;
+    assert!(!violations.contains_key("convergence"), "bug 1215: {violations:?}");
+}
