@@ -36,6 +36,11 @@ pub(crate) struct BlockTimes {
     event_clock_s: i64,
     /// The voters whose entry in [`LeadingEvents`] was followed by an event that does not lead.
     contradicted_voters: BTreeSet<VoterId>,
+    /// For each voter, the voters whose last event of the earlier blocks, or a later one, its events cite.
+    cited_voters: BTreeMap<VoterId, BTreeSet<VoterId>>,
+    /// The voters with an event that was created after the group's clock reached its last reading. Any other event that is
+    /// behind may have waited for the end of an outage.
+    recent_voters: BTreeSet<VoterId>,
 }
 
 /// Each voter's first event that leads the group's clock by more than [`CLOCK_TOLERANCE_S`]. Its clock may have jumped, or
@@ -59,7 +64,7 @@ impl GroupClock {
         times: BlockTimes,
         leading_events: &mut LeadingEvents,
     ) {
-        let BlockTimes { samples_s, contradicted_voters, .. } = times;
+        let BlockTimes { samples_s, contradicted_voters, recent_voters, .. } = times;
         let mut readings_s: Vec<_> = samples_s.iter().map(|(&voter, &each)| self.get_reading_s(voter, each)).collect();
         readings_s.sort_unstable_by(|left, right| right.cmp(left));
         let Some(&reading_s) = readings_s.get(roster.voters.len().saturating_sub(1) / 3) else { return };
@@ -75,7 +80,8 @@ impl GroupClock {
             for voter in &roster.voters {
                 let Some(&sample_s) = samples_s.get(&voter.account) else { continue };
                 let lead_s = self.compute_lead_s(voter.account, sample_s);
-                let is_proven = lead_s < 0 || !genesis.is_v5() || contradicted_voters.contains(&voter.id);
+                let proven_voters = if lead_s < 0 { &recent_voters } else { &contradicted_voters };
+                let is_proven = !genesis.is_v5() || proven_voters.contains(&voter.id);
                 if lead_s.unsigned_abs() > CLOCK_TOLERANCE_S.into() && is_proven {
                     self.offsets_s.insert(voter.account, i64::from(self.elapsed_s) - sample_s);
                 }
@@ -127,6 +133,24 @@ impl Ledger {
                     parents.filter(|id| leading_events.get(&id.voter).is_some_and(|&first| first <= id.sequence));
                 self.block_times.contradicted_voters.extend(cited.map(|id| id.voter));
             }
+            if self.block_times.event_clock_s < self.get_block_clock_s().into() {
+                self.record_citations(event);
+            }
+        }
+    }
+
+    /// Adds the creator of `event` to [`BlockTimes::recent_voters`] once its events follow the ordered events of all but `f`
+    /// voters. Those include one of the `f + 1` that vouched for the clock's last reading.
+    fn record_citations(&mut self, event: &Event) {
+        let (creator, frontier, voters) = (event.id().voter, &self.state.ordering.frontier, &self.roster.voters);
+        let get_ordered_sequence = |voter| frontier.get(&voter).copied().unwrap_or(0);
+        let cited_voters = self.block_times.cited_voters.entry(creator).or_default();
+        let parents = event.body().parents.iter().map(|parent| parent.id);
+        cited_voters.extend(parents.filter(|id| id.sequence >= get_ordered_sequence(id.voter)).map(|id| id.voter));
+        let uncited =
+            voters.iter().filter(|voter| get_ordered_sequence(voter.id) > 0 && !cited_voters.contains(&voter.id));
+        if uncited.count() <= voters.len().saturating_sub(1) / 3 {
+            self.block_times.recent_voters.insert(creator);
         }
     }
 

@@ -72,3 +72,33 @@ fn voter_whose_clock_jumps_ahead_is_aligned_once_a_later_event_disagrees() {
     (0..2).for_each(|_| run_skewed_block(&mut group, [90, 0, 0, 0], true));
     assert_eq!(read_clock_leads_s(&group, [90, 0, 0, 0]), [0; 4]);
 }
+
+/// Orders one event of each of `accounts`, whose clocks are `lead_s` ahead of the test's, and records the frontier.
+fn run_partial_block(group: &mut TestGroup, accounts: &[u32], lead_s: u64, is_citing: bool) {
+    let last_events =
+        [0, 1, 2, 3].map(|account| group.sign_event(AccountId(account), Vec::new()).body().parents.clone());
+    let mut ordering = group.ledger.ordering().clone();
+    for account in accounts.iter().copied().map(AccountId) {
+        let mut body = group.sign_event(account, Vec::new()).body().clone();
+        body.timestamp_ms += 1000 * lead_s;
+        if is_citing {
+            body.parents = last_events.concat();
+        }
+        ordering.frontier.insert(body.id.voter, body.id.sequence);
+        group.execute_event(Event::sign(group.ledger.group(), body, &derive_key(account)));
+    }
+    group.ledger.finish_block(ordering);
+}
+
+/// Bug 1160: a voter whose event had waited for the end of an outage was taken for one whose clock was set back.
+#[test]
+fn voter_that_is_behind_is_aligned_only_once_it_cites_the_ordered_events() {
+    for is_citing in [false, true] {
+        let mut group = TestGroup::with_voters(create_genesis(0), 4);
+        run_partial_block(&mut group, &[0, 1, 2, 3], 0, true);
+        run_partial_block(&mut group, &[0, 1], 90, true);
+        run_partial_block(&mut group, &[2, 3], 0, is_citing);
+        let expected_lead_s = if is_citing { 90 } else { 0 };
+        assert_eq!(read_clock_leads_s(&group, [90; 4]), [0, 0, expected_lead_s, expected_lead_s]);
+    }
+}

@@ -1,5 +1,7 @@
 //! What the staff hold and show of their customers' purchases.
 
+mod outages;
+
 use std::time::Duration;
 
 use huddle_engine::{AccountLabel, EntryView, PageQuery, Phase, Request};
