@@ -22,8 +22,13 @@ fn create_gossip(medium: Medium, ordered_sequence: u8, anchors: &[u8]) -> Gossip
     let mut rosters = SAMPLE_GROUP.snapshots.iter().map(|snapshot| &snapshot.checkpoint.roster);
     let roster = rosters.find(|roster| roster.voters.len() == 3).unwrap();
     let frontier: Frontier = roster.voters.iter().map(|voter| (voter.id, ordered_sequence.into())).collect();
-    let channel =
-        ChannelEstimate { bytes_per_s: 125_000.0, frame_overhead_bytes: 100.0, airtime_share: 0.7, is_busy: false };
+    let channel = ChannelEstimate {
+        bytes_per_s: 125_000.0,
+        frame_overhead_bytes: 100.0,
+        airtime_share: 0.7,
+        is_busy: false,
+        beacon: None,
+    };
     let mut gossip = Gossip::new(config, Arc::new(AcceptingVerifier), channel, Instant(0));
     gossip.restore(Instant(0), roster, None, &frontier, anchors);
     gossip.set_roster(Instant(0), roster, Some(VoterId(0)));

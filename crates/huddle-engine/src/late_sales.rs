@@ -132,11 +132,16 @@ impl LateSales {
 
     /// Notes the purchases in the unordered `event` whose deadline is `min_deadline_s` or later.
     pub fn handle_event(&mut self, event: &Event, min_deadline_s: i64) {
+        self.handle_items(&event.body().payload.items, min_deadline_s);
+    }
+
+    /// Like [`Self::handle_event`], for `items` that this device holds. Another voter's event may carry them.
+    pub fn handle_items<'a>(&mut self, items: impl IntoIterator<Item = &'a Item>, min_deadline_s: i64) {
         let list_deadlines = |item: &Item| match item {
             Item::Sale(request) => vec![request.terms.deadline_s],
             item => item.list_purchases().into_iter().map(|(_, deadline_s)| deadline_s).collect(),
         };
-        let deadlines = event.body().payload.items.iter().flat_map(list_deadlines);
+        let deadlines = items.into_iter().flat_map(list_deadlines);
         self.awaited_deadlines.extend(deadlines.filter(|&deadline_s| i64::from(deadline_s) >= min_deadline_s));
         while self.awaited_deadlines.len() > MAX_AWAITED_COUNT {
             self.awaited_deadlines.pop_first();

@@ -112,7 +112,6 @@ fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1172: PowerLoss")]
 fn purchases_lapse_while_the_quorum_is_away_and_later_ones_apply() {
     for (seed, kind) in [(1, FaultKind::Disconnect), (2, FaultKind::Pause), (3, FaultKind::PowerLoss)] {
         let mut group = TestGroup::form_stall(4, 6, 1.0, seed);
@@ -126,7 +125,7 @@ fn purchases_lapse_while_the_quorum_is_away_and_later_ones_apply() {
             entries.iter().filter(|entry| entry.kind == EntryKind::Transfer).flat_map(|entry| &entry.reason);
         assert_eq!(reasons.find(|&reason| reason != "lapsed"), None, "{kind:?}");
         let transfers = group.assert_convergence().findings.transfers;
-        assert!(transfers.rejected > 0 && transfers.applied > transfers.rejected, "bug 1172: {kind:?}: {transfers:?}");
+        assert!(transfers.rejected > 0 && transfers.applied > transfers.rejected, "{kind:?}: {transfers:?}");
     }
 }
 

@@ -17,6 +17,8 @@ use crate::carry::{Backlog, CARRIER_COUNT, HeldItem, is_event_live};
 use crate::message::{CarryRequest, Message, PrerequisiteRequest};
 use crate::outbox::ChainHead;
 
+/// Extends a backup's longest wait for a carrier that it still hears to about the time that a full queue takes.
+const BACKLOG_TIMEOUT_FACTOR: u32 = 4;
 /// After this many unanswered broadcasts, every other request is routed, in case no voter is in range.
 const BROADCAST_COUNT: u32 = 3;
 /// The limit on the entries of one request, before they are abridged.
@@ -232,6 +234,8 @@ impl Engine {
     pub(super) fn release_backup_items(&mut self) {
         let delay = self.get_carrier_delay();
         let is_busy = self.consensus.has_unordered_payload();
+        // Under a backlog the carriers' queues are long too, and a takeover would only order an item twice.
+        let max_delay_count = CARRIER_COUNT as u32 * if self.items.is_full() { BACKLOG_TIMEOUT_FACTOR } else { 1 };
         let mut items = std::mem::take(&mut self.items);
         // A carrier that is still heard probably awaits the answers to its clock query, or has carried the item in an event
         // that this node cannot read yet.
@@ -242,7 +246,7 @@ impl Engine {
             }
             let heard_at = self.ledger.roster().find_voter(carrier).and_then(|voter| self.get_last_heard(voter));
             let silent_at = heard_at.unwrap_or_default() + 2 * delay;
-            silent_at.clamp(due_since + delay, due_since + CARRIER_COUNT as u32 * delay)
+            silent_at.clamp(due_since + delay, due_since + max_delay_count * delay)
         };
         let is_early = |item: &Item| {
             item.get_carried_run().is_some_and(|run| {

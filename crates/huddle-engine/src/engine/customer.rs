@@ -103,6 +103,9 @@ impl Engine {
         }
         let items = self.call_till(|till, context| till.handle_frame(context, peer, frame)).transpose()?;
         for held in items.into_iter().flatten() {
+            if let Some(clock_s) = self.read_voter_clock_s() {
+                self.late_sales.handle_items([&held.item], clock_s);
+            }
             // The till limits its sale requests, and ignores the retries of those that it has passed on.
             match self.items.is_full() && !matches!(held.item, Item::Sale(_)) {
                 true => self.increment_counter("refused_carry_requests"),

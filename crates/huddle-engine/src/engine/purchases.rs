@@ -227,7 +227,9 @@ impl Engine {
     /// that carried it would make it apply whenever the quorum returns, however late.
     pub(super) fn awaits_quorum(&self, held: &HeldItem) -> bool {
         let clock_s = self.build_clock_reply([0; 4]).map_or(self.ledger.get_block_clock_s(), |reply| reply.clock_s);
-        held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s)
+        let is_open_sale =
+            matches!(&held.item, huddle_types::Item::Sale(request) if request.terms.deadline_s >= clock_s);
+        (is_open_sale || held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s))
             && !self.has_heard_quorum_since(held.received_at)
     }
 

@@ -177,7 +177,7 @@ impl Till {
             return None;
         }
         // An event makes the purchase apply whenever a quorum orders it. So only a customer that has just heard a quorum
-        // gets one, or a purchase that has lapsed.
+        // gets one, or a purchase that has lapsed. The carrier also waits until it has heard a quorum itself.
         let (clock_s, sent_clock_s) = (context.clock_s?, terms.deadline_s.saturating_sub(remaining_s));
         let max_age_s = PRESENCE_TIMEOUT.as_secs() as u32 + CLOCK_TOLERANCE_S;
         let is_timely = clock_s.saturating_sub(sent_clock_s) <= max_age_s || clock_s > terms.deadline_s;

@@ -548,16 +548,17 @@ fn old_codes_and_stored_rosters_lead_to_the_present_roster() {
     }
 }
 
+/// Bug 229. `staff::outages` has the outages that start after a voter has carried the request.
 #[test]
-fn sale_that_an_outage_delays_beyond_its_deadline_is_late() {
+fn request_that_reaches_no_quorum_before_its_deadline_lapses() {
     let mut stall = Stall::open(4);
     let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
     stall.absent = vec![2, 3];
     stall.submit_request(&request);
     stall.run_for(Duration::from_secs(90));
     stall.absent.clear();
-    assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
-    assert_eq!(stall.network.devices[0].engine.list_late_sales().unwrap().len(), 1);
+    assert!(matches!(stall.wait_for_result(), SaleResult::Rejected { reason: Rejection::Lapsed, .. }));
+    assert_eq!(stall.network.devices[0].engine.list_late_sales().unwrap().len(), 0);
 }
 
 #[test]

@@ -598,6 +598,10 @@ impl ChannelEstimator {
             if get_airtime_s(model) > get_airtime_s(slowest) { model } else { slowest }
         });
         let model = if self.median_model.is_much_slower_than(slowest) { slowest } else { self.median_model };
+        // A crowd leaves less slack than the error of a few trains, and lets no further train correct it.
+        let initial = self.initial_model;
+        let is_confirmed = !model.is_much_slower_than(initial) && !initial.is_much_slower_than(model);
+        let model = if is_confirmed && self.count_customers() > MAX_PROBING_CUSTOMER_COUNT { initial } else { model };
         let limit = self.recovery.compute_saturation_limit(now);
         let limit = limit.filter(|&limit| get_airtime_s(model) < SATURATION_TOLERANCE * get_airtime_s(limit));
         self.pooled_model = limit.unwrap_or(model);
