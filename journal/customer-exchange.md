@@ -36,7 +36,7 @@ The driver held 25 such stalls at p99 2.0 s and 32 at 2.6 s. Forty need about 7.
 
 | Design | Built | Why |
 | --- | --- | --- |
-| The carrier checks that it has heard a quorum. | The customer sends only while it has, and says when. | A voter that misses the `Hello` cannot read the others' `Open`s, so by arithmetic 44% of the carriers would have needed a second query. **This was reverted:** the reproduction of bug 229 failed without the check, with a purchase that applied 62 s late. The check took `market` from p99 1.9 to 2.1 s to 2.8 to 3.8 s (60 s, seeds 1 to 3), and the figures below predate it. Letting every voter count the others' `Open`s should remove that cost. |
+| The carrier checks that it has heard a quorum. | The customer sends only while it has, and says when. | A voter that misses the `Hello` cannot read the others' `Open`s, so by arithmetic 44% of the carriers would have needed a second query. **This was reverted:** the reproduction of bug 229 failed without the check, with a purchase that applied 62 s late. The check took `market` from p99 1.9 to 2.1 s to 2.8 to 3.8 s (60 s, seeds 1 to 3), and the figures below predate it. In full runs on three new seeds it took `arena` from about 10 s to at most 27 s. Counting the others' `Open`s would not pass that reproduction, whose tills leave after them. |
 | `Poll` by tag, amount and memo | Removed | No client used it. A restored device that repeats an id gets the first result. |
 | Tickets' keys sign the poll for refunds. | The ticket's fingerprint is the secret. | It saves 96 bytes, but another stall's staff can ask what this stall has drawn. |
 | Retries after 80 ms | 150 ms | See below. |

@@ -4,28 +4,32 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- Two orders of one amount without a price code count as one on the wallet's purchase card (241).
-- A host that voted to dissolve before its appointment, loses its store and repeats that id ends the group, because a host's `dissolve` does not wait for its history.
-- A customer with only its key and a new ticket reads an empty `submitted-entries` page, marked not current, until it has synced.
-- HTTP and Kotlin do not refuse an id while a moved group is `unsynced`, as the command line does (890).
-- A device's own clock dates its statement, so a fast one passes `--ended-at` early. Former staff can export a closed stall late, with a list that omits later stalls.
+- Two orders of one amount without a price code count as one on the wallet's purchase card, with codes whose customers join (241).
+- Former staff can export a closed stall late, with a list that omits later stalls.
 - A stall that is opened after a `reissue`, on a device without the block, accepts the lost ticket.
-- In an idle group, a voter that has moved from direct range to two hops may be listed as missing.
-- Once, two reads of a rejected refund differed in `order_number`.
-- The wallet's closing statement does not list declined shares.
-- A backup that lacks one turn, and restarts twice out of range, omits that turn's entries from `submitted-entries` (970).
-- A confirmation of a copy outlasts its sender's store. If every keeper is wiped, leavers neither hand over again nor refuse `delete`; one run lost 380 entries of history that way.
-- `--discard-last-copy` on a voter that is out of range can also remove a stall's only vote, and its warning names only the log.
-- An archive is never `unsynced`, so after a move with a backup that lacks an id, `buy --id` may pay it again at the vendor's new stall.
-- A vendor that has only archives stays `STALE` under `settle --ended-at`.
-- A staff device without a vote that is killed within about 250 ms of showing a timely sale marks it as late after its restart. It refunds nothing.
-- A vote to dissolve survives a leave if its account rejoins before the roster removes it.
-- A newcomer whose payment was withdrawn as `invite_used` gets `unknown_submission` for that id after it joins with a valid invite.
-- `balance` shows the credit limit as spendable in `join_withdrawn`.
-- The wallet's notice for `withdrawn_request` speaks of a restored backup, also on an old device.
+- A confirmation of a copy stays valid if its sender loses its store and does not answer the recheck. The quota does not recheck (1062).
+- An archive of format 2 is never `unsynced`, so after a move with a backup that lacks an id, `buy --id` may pay it again at the vendor's new stall.
+- A staff device that is killed within about 250 ms of showing a timely sale, and restarts after the deadline, marks it as late. It refunds nothing. A crash just before the display leaves the same files.
+- A device with only the key that repeats an id under the stall's other kind of code may pay twice (the rest of 1180).
+- A second device with only the key gets a purchase's result but not its later refund. A moved backup that repeats an id paid from a top-up may get `ticket_exhausted`. Both were seen before the fixes of 1210 and 1212.
+- `never_ordered` at a dissolved stall once read `ticket_visit_limit` until the device heard an `Open`.
+- A member of only a revived kitty sees its debts as final, although the continuation declined or withdrew a share.
+- If a restored store signs other entries with the same nonces, its neighbors' provisional views keep the first ones until the ledger decides.
+- A customer that voided a `dissolve`, became a host and lost both of its stores could end the group by repeating that id (the rest of 1140).
+- A share's salt is predictable at an idle stall, so about 2^52 hashes charge one purchase back. Whoever knows a ticket's public key can ask a stall what it has drawn.
+- A device that is expelled for a fork before it hears of conflicting certificates shows `expelled`, not `halted`.
 
 ## Hangs and refusals
 
+- `camp` has had over 100 false suspensions in a run at 32% airtime. Nobody has traced them.
+- A customer that returns to an idle stall after its deadline stays `unanswered` until a wake, a scan or a restart. If a closed stall lacks its quorum, a missing result or refund waits for settlement.
+- A code's failover stalls are ignored, and `delete` of a visited stall only hides it. The wallet's home screen and a node's start read every visited stall.
+- A vendor that has only archives stays `STALE` under `settle --ended-at`. A statement that is saved just before its device learns of the dissolution gives exit status 3.
+- 500,000 sales with long memos exceed the 256 MiB of a proof file. A restart loses a partial fetch of the sales index. A closed stall's staff send a beacon every 4 to 8 s for good.
+- A member that has left must join again to decline a share.
+- A group that is suddenly short of CPU nearly stalls for about 10 s. Behind an access point, a probe train may overflow its buffer.
+- Since the fix of 1160, a voter whose clock was set back is realigned later. The delay is not measured in large groups.
+- Device simulation seed 7002731 at `1ad6ec1f` waited 180 s for lost history, perhaps as in 433. The oracle now exempts such waits.
 - A former member's rejoin with a used invite returns to `left` with no reason in the status.
 - If every voter has lost its store and a joiner's invite pins a later checkpoint, the restored voter shows `renewal_needs_all_voters` for good.
 - Wrong repair symbols under forged addresses may make every peer a suspect, as invalid events did (950).
@@ -58,6 +62,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
+- `audit/stall.py` and the benchmark's recovery tests of stalls run only customers with a ledger. The campaign draws no stalls. The device simulation has no top-ups, blocked tickets or channel faults.
+- Nobody but their authors has reviewed the fixes of 317, 972, 1160, 1180 and 1181, or the rework of the test of 229. The test of 1215 pins a seed, and needs a directed form.
+- A browser test timed out once at a load average near 100, probably because `wake` had given up before the refund arrived (604).
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.

@@ -1,0 +1,106 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. [bugs/](bugs) has one file per bug, and [leads.md](leads.md) the suspicions without a test.
+
+## Ordering and the DAG
+
+- [The baseline](baseline.md)
+- [Early release of a block's slots](early-release.md)
+- [A block time that can step back](block-time.md)
+- [Representation and limits of the live DAG](live-dag.md)
+- [Dissemination among dishonest members](dishonest-members.md)
+- [The wire form of an event](event-wire-form.md)
+- [Who votes at a stall, and how customers pay](who-votes.md)
+- [Sizing roster changes](roster-changes.md)
+- [Suspending silent voters](suspension.md)
+
+## Radio and dissemination
+
+- [Dozens of groups on one channel](shared-channel.md)
+- [One airtime scheduler](airtime-scheduler.md)
+- [Channel estimation](channel-estimation.md)
+- [Recovery without congestion collapse](congestion-collapse.md)
+- [Repairing loss on a shared channel](coded-repair.md)
+- [One kind of pull](pulls.md)
+- [Floods, and the forks that they hid](floods.md)
+- [Sealing, messages and blobs](link-layer.md)
+- [Broadcast over several hops](multi-hop.md)
+- [Ranked relays over several broadcast hops](relays.md)
+- [Unicast dissemination](unicast.md)
+- [Closed-loop pulls, the hub and congestion control](unicast-hub.md)
+- [Unicast media after the common puller](unicast-followers.md)
+- [The pace of polls, and the load of direct links](unicast-polling.md)
+- [Following the network](network-changes.md)
+
+## Latency and cost
+
+- [Latency under churn](peak-latency.md)
+- [From a join or wake to the first final payment](arrivals.md)
+- [The backlog after a heal or a mass return](backlog-after-outages.md)
+- [What a quiet group costs](quiet-groups.md)
+- [Refusing submissions under overload](overload.md)
+- [Voters that are short of CPU](cpu-shortage.md)
+- [Lowering a node's CPU time and writes](node-cost.md)
+- [What a node costs, and how it receives](phone-cost.md)
+- [Group commit](group-commit.md)
+
+## Customers and stalls
+
+- [Customers without a ledger](light-customers.md)
+- [The exchange between customers and tills](customer-exchange.md)
+- [A customer's device](customer-device.md)
+- [Making a purchase lapse](purchase-deadline.md)
+- [Sales that become final after their deadline](late-sales.md)
+- [Giving value back to a ticket](ticket-returns.md)
+- [Draws that no entry holds](unknown-draws.md)
+- [Vendor identity](vendor-identity.md)
+- [Known stalls](known-stalls.md)
+
+## Payments and settlement
+
+- [Expenses, sleeping phones and continuations](kitties.md)
+- [What the snapshot and the log hold](ledger-state.md)
+- [Entries state their intent](entry-intent.md)
+- [Binding a submission to its entry](submission-identity.md)
+- [Only the log gives a result](submission-outcomes.md)
+- [Refunds, receipts, ticket draws and what settlement pays](festival-money.md)
+- [Settling what a member saw as final](final-means-paid.md)
+- [When the operator's files are complete](final-statements.md)
+- [Settling from partial and conflicting files](settlement-evidence.md)
+- [Order files: control totals instead of detecting subtotals](order-files.md)
+- [A parties-only receipt showed an archived party's whole account](archived-identities.md)
+- [Revival in parts](revival-in-parts.md)
+
+## Storage and recovery
+
+- [Storage layout](storage.md)
+- [The device store](device-store.md)
+- [Older groups are read-only archives](archives.md)
+- [Catch-up](catch-up.md)
+- [Who may give up a copy of the log](log-replication.md)
+- [When a restarted node may sign and report](restart-and-freshness.md)
+- [Detecting a restored store](rollback-counter.md)
+- [Recovering when the quorum needs a lost store](renewal.md)
+- [Agreeing on a cut when a key has two devices](renewal-ballots.md)
+- [Which devices may vouch for a renewal](renewal-threshold.md)
+
+## Interfaces
+
+- [The local API and the speed of its operations](local-api.md)
+- [Mobile bindings](mobile-bindings.md)
+- [Reading QR codes](qr-decoder.md)
+- [What the code assumes of its dependencies](dependencies.md)
+
+## Testing
+
+- [One driver for processes and simulation](simulator.md)
+- [Simulating whole devices](device-simulation.md)
+- [The random campaign](campaign.md)
+- [The emulator's delivery threads](emulator-threads.md)
+- [A site without a coordinator](site-shards.md)
+- [Measuring and checking customers without a ledger](benchmark-of-light-customers.md)
+- [Independent promise check](promise-check.md)
+- [Check of customers and kitties](check-of-customers-and-kitties.md)
+- [Review of the changed tests, and of the arguments that no fix exists](review-of-changed-tests.md)
+- [Review of the tests that version 5 changed](review-of-version-5-tests.md)
+- [Review of the tests that customers without a ledger changed](review-of-customer-tests.md)
