@@ -74,3 +74,19 @@ fn group_converges_after_it_orders_the_join_of_a_lost_store() {
     let violations = run_seed(1_220_660).violations;
     assert!(!violations.contains_key("convergence"), "bug 1215: {violations:?}");
 }
+
+/// A change of timing can redraw the seed, which does not fix the bug.
+#[test]
+#[should_panic(expected = "bug 973")]
+fn wiped_member_reads_left_only_once_its_account_is_closed() {
+    let violations = run_seed(88_106_440).violations;
+    assert!(!violations.contains_key("membership"), "bug 973: {violations:?}");
+}
+
+/// A change of timing can redraw the seed, which does not fix the bug.
+#[test]
+#[should_panic(expected = "bug 974")]
+fn customer_without_an_unanswered_request_is_silent() {
+    let violations = run_seed(88_107_457).violations;
+    assert!(!violations.contains_key("silence"), "bug 974: {violations:?}");
+}
