@@ -7,6 +7,7 @@
 pub mod bindings;
 mod carry;
 mod clock;
+mod commit_pipeline;
 mod config;
 mod debts;
 mod engine;
@@ -19,6 +20,7 @@ pub mod message;
 mod outbox;
 mod pending_pool;
 mod presence;
+mod report;
 mod request;
 mod signer;
 mod silence;

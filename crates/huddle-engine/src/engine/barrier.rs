@@ -10,7 +10,7 @@ use huddle_types::{EventId, Height, Instant, Item, Sequence};
 
 use super::Engine;
 use crate::outbox::SubmissionIndex;
-use crate::{Error, Notification, Result};
+use crate::{Error, Result};
 
 /// How long a client's call waits for its [`Barrier`].
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -156,7 +156,7 @@ impl Engine {
             // An own event may have just ordered a refund, which the tickets must show before a request is judged.
             self.return_ticket_value();
             (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
-            self.report.request_shared_sync(self.now);
+            self.commits.request_shared_sync(self.now);
         }
     }
 
@@ -169,7 +169,7 @@ impl Engine {
             && (number <= self.barriers.last_reported || self.check_timer(deadline))
         {
             self.barriers.awaited.pop_front();
-            self.notifications.push_back(Notification::StatusChanged);
+            self.commits.notify_status_change();
         }
     }
 

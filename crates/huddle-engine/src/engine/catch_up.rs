@@ -186,7 +186,7 @@ impl Engine {
                 Output::Message(recipient, message) => self.send_catch_up_message(recipient, message),
                 Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
                 Output::CheckpointNeeded => {}
-                Output::Fetched => self.report.request_shared_sync(self.now),
+                Output::Fetched => self.commits.request_shared_sync(self.now),
                 Output::Restored(ledger, certified, chain) => {
                     if !self.check_certified_branch(&ledger, &certified, &chain)? {
                         self.install_checkpoint(*ledger, &certified)?;
@@ -237,7 +237,7 @@ impl Engine {
         self.local.missed_ranges.push(missed);
         self.save_local_state();
         self.record_ordering_progress();
-        self.report.request_sync(self.now);
+        self.commits.request_sync(self.now);
         self.replay_journal()?;
         self.order_received_events()?;
         self.verify_own_sequence();

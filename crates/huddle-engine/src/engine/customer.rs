@@ -121,7 +121,7 @@ impl Engine {
             self.till.update_results(self.now, &self.ledger, self.is_current());
             self.till.remove_dropped_requests(self.now, &self.ledger, self.consensus.has_unordered_payload());
             if self.check_timer(self.till.get_share_time()) && !self.is_log_durable() {
-                self.report.request_shared_sync(self.now);
+                self.commits.request_shared_sync(self.now);
             }
         }
     }

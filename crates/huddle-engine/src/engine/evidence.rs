@@ -131,7 +131,7 @@ impl Engine {
         if !self.evidence.proofs.contains_key(&proof.key) {
             tracing::warn!(key = %proof.key, "a voter signed two events with one sequence number");
             self.store.put_row(&FORK_PROOFS, &proof.key, &proof);
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
             self.schedule_fork_proof(proof);
         }
     }

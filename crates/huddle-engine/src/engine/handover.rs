@@ -10,9 +10,9 @@ use huddle_types::{
 
 use super::Engine;
 use super::attestation::RequestOrigin;
+use crate::Phase;
 use crate::log_replication::LogReplication;
 use crate::signer::negotiation::Need;
-use crate::{Notification, Phase};
 
 /// The ledger's height at the last request to leave.
 const LEAVE_HEIGHT: Table<(), Height> = Table::new("engine.leave_height");
@@ -135,7 +135,7 @@ impl Engine {
         }
         if self.check_timer(self.lifecycle.handover.closing_deadline) {
             self.lifecycle.handover.closing_deadline = None;
-            self.notifications.push_back(Notification::StatusChanged);
+            self.commits.notify_status_change();
         }
         self.check_timer(self.lifecycle.handover.deadline)
     }

@@ -148,8 +148,7 @@ impl Engine {
 
     fn save_pending_entries(&mut self) {
         if self.pending_pool.save_changes(&mut self.store) {
-            self.report.schedule_sync(self.now);
-            self.set_deadline(self.report.sync_at);
+            self.schedule_sync();
         }
     }
 
@@ -178,7 +177,7 @@ impl Engine {
         let quorum = self.get_quorum_state();
         if quorum == QuorumState::Missing
             && !self.outbox.has_changes()
-            && self.commits.error.is_none()
+            && self.commits.get_error().is_none()
             && let Some(account) = self.ledger.get_account(self.get_own_id())
         {
             self.pending_pool.add_own_entries(&self.ledger, &self.outbox, account, &self.secret_key);

@@ -194,7 +194,7 @@ impl Engine {
         }
         self.store.delete_row(&UNCLAIMED_ENTRIES, &entry.tag.0);
         let view = self.save_result(client, position, &entry)?;
-        self.report.add_submission(self.now, view);
+        self.commits.stage_result(self.now, view);
         Ok(true)
     }
 }

@@ -18,7 +18,7 @@ use super::attestation::RequestOrigin;
 use super::handover::Handover;
 use super::submissions::prerequisites::Prerequisites;
 use crate::outbox::SubmissionIndex;
-use crate::{Error, Notification, Phase, Result, SubmissionId, WaitReason};
+use crate::{Error, Phase, Result, SubmissionId, WaitReason};
 
 /// How long a node that gave notice of sleep waits for its suspension.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -489,8 +489,7 @@ impl Engine {
         self.lifecycle.was_closed |= self.is_account_closed();
         if self.is_closure_confirmed() && self.is_leaving_after_restore() {
             self.replace_request_origin(None);
-            self.report.schedule_sync(self.now);
-            self.set_deadline(self.report.sync_at);
+            self.schedule_sync();
         }
         if self.lifecycle.was_closed && self.get_own_account().is_some_and(|account| account.is_open()) {
             // The `Leave` in the log may be that store's, and older than this store's request.
@@ -527,7 +526,7 @@ impl Engine {
         if (phase, missing_count) != (self.lifecycle.phase, self.lifecycle.missing_count) {
             tracing::debug!(?phase, missing_count, "status changed");
             (self.lifecycle.phase, self.lifecycle.missing_count) = (phase, missing_count);
-            self.notifications.push_back(Notification::StatusChanged);
+            self.commits.notify_status_change();
         }
     }
 
@@ -561,10 +560,10 @@ impl Engine {
         if self.lifecycle.phase == Phase::Left && !self.ledger.is_closed() {
             let is_current = self.is_current() && !self.is_refresh_unattested();
             let is_reported = !is_needed && is_current && self.report.head.length == self.ledger.log().length();
-            if is_reported && self.local.missed_ranges.is_empty() && !self.is_return_pending()
-                || self.check_timer(self.lifecycle.refresh_deadline)
-            {
-                self.notifications.extend(self.lifecycle.refresh_deadline.take().map(|_| Notification::StatusChanged));
+            let is_over = is_reported && self.local.missed_ranges.is_empty() && !self.is_return_pending()
+                || self.check_timer(self.lifecycle.refresh_deadline);
+            if is_over && self.lifecycle.refresh_deadline.take().is_some() {
+                self.commits.notify_status_change();
             }
             return Phase::Left;
         }

@@ -8,7 +8,6 @@ mod beacon;
 mod carrying;
 mod catch_up;
 mod clock_correction;
-mod commits;
 mod creation;
 mod customer;
 mod entry_view;
@@ -30,7 +29,6 @@ mod recovery;
 mod renewal;
 mod replacement_ping;
 mod replication;
-mod report;
 mod requests;
 mod signing;
 mod stall;
@@ -40,7 +38,7 @@ mod submissions;
 mod tickets;
 mod watchdog;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +49,7 @@ use huddle_consensus::Consensus;
 use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkEvent, Recipient, Sender};
-use huddle_store::{Result as StoreResult, Store};
+use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
 use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
@@ -59,16 +57,20 @@ pub use self::barrier::Barrier;
 pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::clock::WallClock;
+use crate::commit_pipeline::{CommitPipeline, DurableState};
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
+use crate::report::Report;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::till::Till;
-use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
+use crate::{Error, FailureStore, Fault, Notification, Phase, Result, TicketStore};
+
+const STORAGE_FAULT_CODE: &str = "storage_failed";
 
 /// One group's state machine.
 ///
@@ -91,6 +93,8 @@ pub struct Engine {
 
     store: Store,
     ticket_store: Option<Arc<dyn TicketStore>>,
+    /// Holds each withdrawal before the commit that lets clients see it.
+    failure_store: Option<Box<dyn FailureStore>>,
     link: Link,
     gossip: Gossip,
     consensus: Consensus,
@@ -110,7 +114,7 @@ pub struct Engine {
     barriers: barrier::Barriers,
     certification: statements::Certification,
     arrivals: arrivals::Arrivals,
-    commits: commits::Commits,
+    commits: CommitPipeline,
     contact: catch_up::Contact,
     creator: creation::Creator,
     dormancy: customer::Dormancy,
@@ -123,7 +127,7 @@ pub struct Engine {
     returns: tickets::Returns,
     renewal: renewal::RenewalState,
     replacement_ping: replacement_ping::ReplacementPing,
-    report: report::Report,
+    report: Report,
     watchdog: watchdog::Watchdog,
 
     fault: Option<Fault>,
@@ -133,7 +137,6 @@ pub struct Engine {
     has_input: bool,
     /// The earliest time that a step of the last [`Self::advance`] waits for.
     deadline: Option<Instant>,
-    notifications: VecDeque<Notification>,
     counters: BTreeMap<&'static str, u64>,
     hook: Option<Box<dyn Hook>>,
 }
@@ -182,13 +185,34 @@ impl Engine {
         if self.fault.is_some() {
             return self.poll_halted_transmit();
         }
-        self.commits.released.pop_front().or_else(|| if self.commits.is_running() { None } else { self.poll_link() })
+        self.commits.poll_transmit(|| poll_link(&mut self.hook, &mut self.link))
     }
 
-    fn poll_link(&mut self) -> Option<Transmit> {
-        match hook::get_hook(&mut self.hook) {
-            Some(hook) => hook.poll_transmit(&mut self.link),
-            None => self.link.poll_transmit(),
+    /// From now on, the engine leaves its commits to the caller of [`poll_commit`](Self::poll_commit) instead of
+    /// blocking. Only a call that promises durability when it returns still blocks.
+    pub fn delegate_commits(&mut self) {
+        self.commits.delegate_commits();
+    }
+
+    /// Returns a commit to run on another thread. Call [`handle_commit`](Self::handle_commit) once it has run.
+    pub fn poll_commit(&mut self) -> Option<Commit> {
+        self.commits.poll_commit()
+    }
+
+    /// Releases the datagrams, acknowledgements and notifications that waited for the running commit. Runs the commit
+    /// first if nobody has.
+    pub fn handle_commit(&mut self, now: Instant) {
+        if !self.commits.is_running() {
+            return;
+        }
+        self.begin_call(now);
+        match self.finish_sync() {
+            Ok(Some(durable)) if self.is_radio_on() => {
+                self.send_due_frames();
+                self.commits.release_transmits(&durable, || poll_link(&mut self.hook, &mut self.link));
+            }
+            Ok(_) => {}
+            Err(error) => self.handle_store_error(&error),
         }
     }
 
@@ -199,7 +223,7 @@ impl Engine {
 
     /// Returns the next change to pass on to clients.
     pub fn poll_notification(&mut self) -> Option<Notification> {
-        self.notifications.pop_front()
+        self.commits.poll_notification()
     }
 
     /// Records that the device was suspended since the last call, so that the group may have ordered without this node.
@@ -239,7 +263,7 @@ impl Engine {
         self.retry_failed_sync();
         let result = match self.is_radio_on() {
             true => self.run_steps(),
-            false if self.commits.error.is_none() && !self.commits.is_running() => {
+            false if self.commits.get_error().is_none() && !self.commits.is_running() => {
                 self.expire_purchases().and_then(|()| self.sync_if_due())
             }
             false => Ok(()),
@@ -334,6 +358,107 @@ impl Engine {
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
+    }
+
+    fn sync_if_due(&mut self) -> StoreResult<()> {
+        if self.commits.is_running() || !self.check_timer(self.commits.get_sync_time()) {
+            return Ok(());
+        }
+        let takes_turns = self.creator.voter.is_some() && self.is_radio_on();
+        let deadline =
+            self.commits.find_sharing_deadline(self.now, |time| takes_turns && self.gossip.is_turn_due(time));
+        if deadline.is_some() && !self.check_timer(deadline) {
+            return Ok(());
+        }
+        self.start_sync()?;
+        if self.commits.is_commit_delegated() { Ok(()) } else { self.finish_sync().map(drop) }
+    }
+
+    /// Collects the writes of every component, and starts their commit.
+    fn start_sync(&mut self) -> StoreResult<()> {
+        if self.commits.must_discard_event() {
+            return Err(StoreError::DiskFull);
+        }
+        let is_caught_up = self.is_caught_up();
+        self.outbox.save_changes(&mut self.store);
+        self.save_signer();
+        self.report.save_state(&mut self.store, &self.ledger, is_caught_up);
+        self.replication.stage_commit(&mut self.store);
+        self.stage_late_sales()?;
+        if self.commits.start_commit(self.now, &mut self.store, is_caught_up)? {
+            self.increment_counter("syncs");
+        }
+        if is_caught_up {
+            self.report.stage_state(&self.ledger, self.order.own_account);
+            self.till.stage_commit(&self.ledger);
+        }
+        Ok(())
+    }
+
+    /// Waits for the running commit, if any, and reports its end to every component.
+    fn finish_sync(&mut self) -> StoreResult<Option<DurableState>> {
+        let discard_submission = |id: &_| self.outbox.discard_request(id);
+        let result = self.commits.finish_commit(self.now, &mut self.store, self.local.last_event, discard_submission);
+        let Some(durable) = result? else { return Ok(None) };
+        if self.replication.finish_commit(self.catch_up.get_statistics().failed_backfill_count) {
+            self.commits.notify_status_change();
+        }
+        let was_current = self.is_current();
+        if self.is_caught_up() {
+            if let Some(state_changes) = self.report.publish_state(&durable) {
+                self.commits.release_results(&durable, state_changes);
+            }
+            self.till.finish_commit();
+        }
+        if self.late_sales.finish_commit(self.report.head.length) {
+            self.schedule_sync();
+        }
+        if self.is_current() && !was_current {
+            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+        }
+        Ok(Some(durable))
+    }
+
+    /// Requests a commit that is not urgent, and runs the engine then.
+    fn schedule_sync(&mut self) {
+        self.commits.schedule_sync(self.now);
+        self.set_deadline(self.commits.get_sync_time());
+    }
+
+    /// Blocks until every change so far is durable.
+    fn sync_store(&mut self) -> StoreResult<()> {
+        self.finish_sync()?;
+        self.start_sync()?;
+        self.finish_sync().map(drop)
+    }
+
+    /// Syncs before a client's call is acknowledged. On failure, `revert` takes back the call's effects.
+    fn sync_for_client(&mut self, revert: impl FnOnce(&mut Self)) -> Result<()> {
+        let was_writable = self.commits.get_error().is_none();
+        self.sync_store().map_err(|error| {
+            revert(self);
+            self.handle_store_error(&error);
+            // After a failed sync the file may hold the call's effects.
+            if was_writable && error != StoreError::DiskFull { Error::NotSynced } else { error.into() }
+        })
+    }
+
+    /// Stops the node. It continues by itself only after a full disk, which leaves the store intact.
+    fn handle_store_error(&mut self, error: &StoreError) {
+        if self.fault.is_none() && *error == StoreError::DiskFull {
+            self.schedule_sync_retry();
+        }
+        self.commits.record_error(error);
+        self.recovery.is_ready = false;
+        self.halt(STORAGE_FAULT_CODE, error.to_string());
+        self.update_phase();
+    }
+
+    fn halt(&mut self, code: &str, message: String) {
+        if self.fault.is_none() {
+            tracing::error!(code, message, "halting the group");
+            self.fault = Some(Fault { code: code.to_owned(), message });
+        }
     }
 
     fn handle_link_event(&mut self, arrival_time: Instant, event: LinkEvent) -> StoreResult<()> {
@@ -452,5 +577,12 @@ impl Engine {
 
     fn save_local_state(&mut self) {
         self.store.put_row(&LOCAL_STATE, &(), &self.local);
+    }
+}
+
+fn poll_link(hook: &mut Option<Box<dyn Hook>>, link: &mut Link) -> Option<Transmit> {
+    match hook::get_hook(hook) {
+        Some(hook) => hook.poll_transmit(link),
+        None => link.poll_transmit(),
     }
 }

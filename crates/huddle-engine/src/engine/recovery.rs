@@ -6,7 +6,6 @@ use rand::RngExt;
 use super::Engine;
 use super::attestation::Attestation;
 use super::signing::REDONE_END_NONCE;
-use crate::Notification;
 use crate::freshness::FreshnessProof;
 
 #[derive(Default)]
@@ -29,7 +28,7 @@ impl Engine {
     pub(super) fn start_recovery(&mut self) {
         self.expire_freshness();
         (self.recovery.is_ready, self.recovery.target_length) = (false, None);
-        self.notifications.push_back(Notification::StatusChanged);
+        self.commits.notify_status_change();
         self.start_catch_up();
         if self.creator.voter.is_some() {
             self.become_ready();
@@ -110,7 +109,7 @@ impl Engine {
         self.recovery.is_ready = true;
         self.report.mark_outdated();
         (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
-        self.report.request_sync(self.now);
+        self.commits.request_sync(self.now);
     }
 
     pub(super) fn update_freshness(&mut self) {
@@ -119,7 +118,7 @@ impl Engine {
             tracing::debug!(log_length = self.ledger.log().length(), "the log is current");
             self.recovery.is_fresh = true;
             self.report.mark_outdated();
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
         }
         if self.is_current() && self.recovery.redone_end_nonce.take().is_some() {
             self.store.delete_row(&REDONE_END_NONCE, &());

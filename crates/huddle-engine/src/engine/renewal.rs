@@ -19,6 +19,7 @@ use self::notice::{Situation, build_notice};
 use self::plan::Plan;
 use super::Engine;
 use super::start::load_ledger;
+use crate::StoreNotice;
 use crate::message::Message;
 use crate::outbox::ChainHead;
 use crate::signer::negotiation::{
@@ -26,7 +27,6 @@ use crate::signer::negotiation::{
     hash_endorsement, list_voter_ids,
 };
 use crate::signer::{Claim, hash_entry};
-use crate::{Notification, StoreNotice};
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -107,7 +107,7 @@ impl Engine {
     fn send_loss_report(&mut self) {
         let has_lost_sole_voter = self.find_lost_sole_voter().is_some();
         if std::mem::replace(&mut self.renewal.had_lost_sole_voter, has_lost_sole_voter) != has_lost_sole_voter {
-            self.notifications.push_back(Notification::StatusChanged);
+            self.commits.notify_status_change();
         }
         if self.is_only_renewal_voter()
             && self.has_lost_voter_id()
@@ -263,7 +263,7 @@ impl Engine {
             plan.filter(|plan| self.check_permission(plan) == Permission::NeedsConfirmation).map(|plan| plan.cut_hash);
         self.creator.is_rule_stale = true;
         if self.signer.has_changes() {
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
         }
         if is_due {
             self.set_announcement(state, if need == Need::Renewal { tips } else { Vec::new() });
@@ -271,7 +271,7 @@ impl Engine {
         let notice = self.build_store_notice();
         if notice != self.renewal.notice {
             self.renewal.notice = notice;
-            self.notifications.push_back(Notification::StatusChanged);
+            self.commits.notify_status_change();
         }
         Ok(())
     }
@@ -454,7 +454,7 @@ impl Engine {
         self.signer.release_pledge(|_| true);
         self.save_local_state();
         self.progress.record_ordered(self.now);
-        self.report.request_sync(self.now);
+        self.commits.request_sync(self.now);
         self.replay_journal()
     }
 

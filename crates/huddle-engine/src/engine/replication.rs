@@ -5,9 +5,9 @@ use huddle_types::Instant;
 use rand::rngs::ChaCha20Rng;
 
 use super::Engine;
+use crate::Phase;
 use crate::log_replication::{Context, LogReplication, Output};
 use crate::message::{Message, ReplicationMessage};
-use crate::{Notification, Phase};
 
 /// Builds the [`Context`]. Unlike a method, it borrows only the fields that it names.
 macro_rules! build_context {
@@ -84,9 +84,8 @@ impl Engine {
                     self.call_catch_up(|catch_up, context| catch_up.handle_departure(context, sender, &held));
                 }
                 Output::Changed => {
-                    self.notifications.push_back(Notification::StatusChanged);
-                    self.report.schedule_sync(self.now);
-                    self.set_deadline(self.report.sync_at);
+                    self.commits.notify_status_change();
+                    self.schedule_sync();
                 }
             }
         }

@@ -143,7 +143,7 @@ impl Engine {
         let is_oversized = codec::get_encoded_size(event.body()) > MAX_COUNTER_BYTES - REDO_BYTES;
         let log_head = compute_log_head(&self.ledger);
         self.signer.record_event(event.id().voter, event.id().sequence > 1 && !is_oversized, log_head);
-        self.commits.unsynced_event = Some(event.clone());
+        self.commits.stage_own_event(self.now, event);
     }
 
     /// Records in the counter the id under which this store can sign, even if it has no event to sign.
@@ -152,13 +152,13 @@ impl Engine {
         if let Some(voter) = self.get_signing_voter().filter(|_| !self.ledger.is_closed())
             && self.signer.record_held_voter(voter, || compute_log_head(&self.ledger))
         {
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
         }
     }
 
     /// Adds the signer's changes to the commit that is starting.
     pub(super) fn save_signer(&mut self) {
-        let own_event = self.commits.unsynced_event.take();
+        let own_event = self.commits.get_unsynced_event().cloned();
         let Some(mark) = self.signer.start_commit(self.rng.random()) else { return };
         self.store.put_row(&SIGNER, &(), &self.signer);
         let watermark = self.signer.get_watermark();
@@ -345,7 +345,7 @@ impl Engine {
             tracing::warn!(?id, "the store lacks an event that this key signed; it needs a new voter id");
             self.increment_counter("abandoned_voter_ids");
             self.signer.abandon_counter();
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
             self.apply_roster();
             self.start_recovery();
         }

@@ -56,7 +56,7 @@ impl Engine {
         check_amount(amount)?;
         let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
         LateSales::record_own_price(&mut self.store, &price);
-        self.report.schedule_sync(self.now);
+        self.commits.schedule_sync(self.now);
         self.has_input = true;
         Ok(price)
     }
@@ -241,7 +241,7 @@ impl Engine {
         });
         if !result.is_err_and(|error| error.get_class() == ErrorClass::Retryable) {
             self.late_sales.set_state(&mut self.store, position, State::Manual);
-            self.report.request_shared_sync(self.now);
+            self.commits.request_shared_sync(self.now);
             self.has_input = true;
         }
     }

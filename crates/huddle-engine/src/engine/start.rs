@@ -1,25 +1,25 @@
-//! Constructors.
+//! Starts an engine on its store, and restarts it after a full disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_catchup::{CatchUp, CatchUpConfig};
 use huddle_gossip::{Gossip, GossipConfig};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkConfig};
-use huddle_store::{Result as StoreResult, Store, StoreError};
+use huddle_store::{Direction, Result as StoreResult, Store, StoreError};
 use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, Name, RosterPin, Verifier, VoterId};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::Engine;
-use super::report::Report;
+use super::{Engine, STORAGE_FAULT_CODE};
 use crate::clock::WallClock;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
+use crate::report::Report;
 use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
 use crate::till::Till;
@@ -135,6 +135,92 @@ impl Engine {
         Ok(engine)
     }
 
+    /// Ends a restart. Clients see the stored prefix, and nothing after it until the node has caught up.
+    fn report_stored_state(&mut self) {
+        self.report.is_restarting = false;
+        self.report.stage_state(&self.ledger, self.order.own_account);
+        self.report.publish_state(&self.commits.finish_replay(self.local.last_event));
+    }
+
+    /// Withholds again the stored entries that clients had not seen before the restart.
+    fn load_report(&mut self) -> Result<()> {
+        let Some(saved) = self.report.load_state(&self.store)? else { return Ok(()) };
+        // Such a node needs no proof of being current, and may not turn its radio on.
+        if self.ledger.is_dissolved() || self.is_account_closed() && self.creator.voter.is_none() {
+            return Ok(());
+        }
+        let withheld_range = saved.get_log_length()..self.ledger.log().length();
+        let records = self.store.read_own_records(withheld_range, Direction::Ascending, usize::MAX)?;
+        let positions = Vec::from_iter(records.into_iter().map(|(position, _)| position));
+        for id in self.store.read_labels(&positions)?.into_values() {
+            let submission = self.get_submission(&id.try_into()?)?;
+            self.commits.stage_result(self.now, submission);
+        }
+        saved.overwrite_report(&mut self.report, &self.ledger);
+        Ok(())
+    }
+
+    pub(super) fn has_storage_fault(&self) -> bool {
+        self.fault.as_ref().is_some_and(|fault| fault.code == STORAGE_FAULT_CODE)
+    }
+
+    /// Returns whether only a storage fault keeps this account from taking part in its group.
+    pub fn is_member_awaiting_storage(&self) -> bool {
+        self.has_storage_fault() && !(self.ledger.is_closed() || self.local.is_leaving || self.is_account_closed())
+    }
+
+    pub(super) fn schedule_sync_retry(&mut self) {
+        let retry_at = self.commits.schedule_retry(self.now);
+        self.set_deadline(Some(retry_at));
+    }
+
+    pub(super) fn retry_failed_sync(&mut self) {
+        if !self.check_timer(self.commits.get_retry_time()) {
+            return;
+        }
+        self.commits.cancel_retry();
+        match if self.commits.must_discard_event() { self.restart_from_store() } else { self.repeat_commit() } {
+            Ok(()) => tracing::info!("the store is writable again"),
+            Err(Error::Storage(message)) if message == StoreError::DiskFull.to_string() => self.schedule_sync_retry(),
+            Err(error) => {
+                self.fault = None;
+                self.halt(STORAGE_FAULT_CODE, error.to_string());
+            }
+        }
+    }
+
+    fn repeat_commit(&mut self) -> Result<()> {
+        self.sync_store()?;
+        self.fault = None;
+        self.commits.clear_error();
+        self.start_recovery();
+        self.update_phase();
+        Ok(())
+    }
+
+    /// Replaces this engine by one that starts from the last durable commit, as after a crash. It keeps the caller's
+    /// settings, a requested sleep and the awaited barriers.
+    fn restart_from_store(&mut self) -> Result<()> {
+        let store = self.store.reopen_files()?;
+        let config = Config {
+            secret_key: self.secret_key.clone(),
+            medium: self.medium,
+            max_payload_bytes: self.max_payload_bytes,
+            seed: self.rng.random(),
+            unix_time_ms: self.wall_clock.get_unix_time_ms(self.now),
+            verifier: self.verifier.clone(),
+        };
+        let previous = std::mem::replace(self, Self::open(config, store, self.now)?);
+        self.set_bitrate(previous.link.get_supplied_bitrate_bps());
+        self.commits.replace_pipeline(&previous.commits);
+        (self.ticket_store, self.failure_store) = (previous.ticket_store, previous.failure_store);
+        self.hook = previous.hook;
+        self.lifecycle.sleep_deadline = previous.lifecycle.sleep_deadline;
+        self.barriers = previous.barriers.discard_proofs();
+        (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+        Ok(())
+    }
+
     fn assemble(config: Config, store: Store, now: Instant) -> Result<Self> {
         let Config { secret_key, medium, max_payload_bytes, seed, unix_time_ms, verifier } = config;
         let (genesis, &key) = store.get_identity().ok_or(StoreError::Uninitialized)?;
@@ -202,10 +288,10 @@ impl Engine {
             has_input: false,
             arrivals: Default::default(),
             deadline: None,
-            notifications: VecDeque::new(),
             counters: BTreeMap::new(),
             hook: None,
             ticket_store: None,
+            failure_store: None,
             purchases: Default::default(),
             returns: Default::default(),
             secret_key,

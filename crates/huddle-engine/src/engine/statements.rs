@@ -220,7 +220,11 @@ impl Engine {
 
     /// An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
     fn sync_own_event(&mut self) -> Result<()> {
-        if self.commits.last_synced_event == self.local.last_event { Ok(()) } else { self.sync_for_client(|_| {}) }
+        if self.commits.get_last_synced_event() == self.local.last_event {
+            Ok(())
+        } else {
+            self.sync_for_client(|_| {})
+        }
     }
 
     /// Extends `statement`, which is that of the certified checkpoint, to the ledger's whole log, and signs it.

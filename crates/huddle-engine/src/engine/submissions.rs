@@ -21,7 +21,7 @@ impl Engine {
     /// the same request returns the submission's present state.
     pub fn submit(&mut self, now: Instant, id: SubmissionId, request: Request) -> Result<SubmissionView> {
         self.queue_submission(now, id.clone(), request.clone())?;
-        if self.commits.queued.contains(&id) && self.commits.error.is_none() {
+        if self.commits.is_submission_unsynced(&id) && self.commits.get_error().is_none() {
             // The acknowledgement tells whether a failure left the submission in place.
             let _ = self.sync_for_client(|_| ());
         }
@@ -65,8 +65,7 @@ impl Engine {
         let index = self.outbox.push_with_intent(Some(client), intent);
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
         self.start_expiry(index);
-        self.commits.queued.insert(id);
-        self.report.request_shared_sync(self.now);
+        self.commits.stage_submission(self.now, id);
         self.lifecycle.is_outbox_stale = true;
         let result = self.refuse_withdrawn_request(index).and_then(|()| self.claim_entry(index));
         if let Err(error) = result.and_then(|_| self.update_outbox()) {
@@ -78,8 +77,8 @@ impl Engine {
     /// Returns the answer to a [`queue_submission`](Self::queue_submission) that succeeded, or `None` until a later
     /// [`Notification::SubmissionsSynced`](crate::Notification::SubmissionsSynced).
     pub fn get_acknowledgement(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
-        if self.commits.queued.contains(id) {
-            return if self.commits.error.is_some() { Err(Error::NotSynced) } else { Ok(None) };
+        if self.commits.is_submission_unsynced(id) {
+            return if self.commits.get_error().is_some() { Err(Error::NotSynced) } else { Ok(None) };
         }
         // Only a full disk takes a queued submission back.
         self.find_repeated_submission(id, request)?.ok_or(StoreError::DiskFull.into()).map(Some)
@@ -149,11 +148,11 @@ impl Engine {
 
     /// Returns the submission with this `id`.
     pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        if self.commits.queued.contains(id) && self.commits.error.is_some() {
+        if self.commits.is_submission_unsynced(id) && self.commits.get_error().is_some() {
             return Err(Error::NotSynced);
         }
         self.find_submission(id)?
-            .filter(|_| !self.commits.queued.contains(id))
+            .filter(|_| !self.commits.is_submission_unsynced(id))
             .ok_or_else(|| Error::UnknownSubmission(id.clone()))
     }
 
@@ -163,7 +162,7 @@ impl Engine {
         let to_client = |view: &SubmissionView| ClientRequest { id: view.id.clone(), request: view.request.clone() };
         let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
         clients
-            .filter(|client| !self.commits.queued.contains(&client.id) || self.commits.error.is_some())
+            .filter(|client| !self.commits.is_submission_unsynced(&client.id) || self.commits.get_error().is_some())
             .map(|client| self.build_pending_view(&client))
             .collect()
     }
@@ -204,9 +203,10 @@ impl Engine {
     /// Like [`Self::iter_unreported_results`], with the results of the submissions that clients see as withdrawn.
     pub(super) fn iter_withheld_results(&self) -> impl Iterator<Item = &SubmissionView> {
         let is_unreported = |view: &&SubmissionView| {
-            view.position.map_or(self.commits.failed.contains(&view.id), |position| position >= self.report.head.length)
+            view.position
+                .map_or(self.commits.is_failure_unsynced(&view.id), |position| position >= self.report.head.length)
         };
-        self.report.iter_withheld_submissions().filter(is_unreported)
+        self.commits.iter_withheld_submissions().filter(is_unreported)
     }
 
     fn find_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
@@ -215,7 +215,7 @@ impl Engine {
         }
         let withdrawals = self.outbox.get_withdrawals();
         if let Some(withdrawal) = withdrawals.find_unresolved(id) {
-            let is_durable = !self.commits.failed.contains(id);
+            let is_durable = !self.commits.is_failure_unsynced(id);
             return Ok(Some(if is_durable {
                 withdrawal.to_view()
             } else {
@@ -237,7 +237,7 @@ impl Engine {
         let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms, log_length| {
             Ok(Some(match self.find_unclaimed_entry(&client)? {
                 Some((position, entry)) => to_final_view(client, position, &entry),
-                None if self.commits.failed.contains(id) => to_unreported_view(client),
+                None if self.commits.is_failure_unsynced(id) => to_unreported_view(client),
                 None => SubmissionView {
                     failure_message: self.store.get_row(&FAILURE_MESSAGES, &id.to_string())?,
                     ..client.into_failed_view(&reason, failed_at_ms, log_length)
@@ -358,7 +358,7 @@ impl Engine {
         self.creator.is_rule_stale |= self.lifecycle.prerequisites != earlier_prerequisites;
         if self.outbox.has_changes() {
             self.creator.is_rule_stale = true;
-            self.report.request_shared_sync(self.now);
+            self.commits.request_shared_sync(self.now);
         }
         Ok(())
     }
@@ -384,7 +384,7 @@ impl Engine {
         }
         self.store.put_label(position, client.id.as_str())?;
         // A repetition that gets its result at once was never pending.
-        let was_pending = !self.commits.queued.contains(&client.id) || position >= self.report.head.length;
+        let was_pending = !self.commits.is_submission_unsynced(&client.id) || position >= self.report.head.length;
         if client.request.is_purchase() && entry.rejection.is_none() && was_pending {
             self.outbox.refuse_second_attempts(&client.request);
         }
@@ -413,8 +413,8 @@ impl Engine {
         }
         self.lifecycle.is_outbox_stale = true;
         let entry = self.build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
-        self.report.add_entry(self.now, entry);
-        resolved.into_iter().for_each(|view| self.report.add_submission(self.now, view));
+        self.commits.stage_entry(self.now, entry);
+        resolved.into_iter().for_each(|view| self.commits.stage_result(self.now, view));
         Ok(())
     }
 }

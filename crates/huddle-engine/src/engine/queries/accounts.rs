@@ -6,7 +6,7 @@ use huddle_store::Result as StoreResult;
 use huddle_types::{Account, AccountId, Instant};
 
 use crate::engine::Engine;
-use crate::engine::report::build_member_view;
+use crate::report::build_member_view;
 use crate::{AccountList, Result};
 
 impl Engine {

@@ -55,7 +55,7 @@ impl Engine {
         }
         if self.certification.chain_wait.waiting_since.take().is_some() {
             self.certification.chain_wait.lacking_voters.clear();
-            self.report.request_sync(self.now);
+            self.commits.request_sync(self.now);
         }
     }
 

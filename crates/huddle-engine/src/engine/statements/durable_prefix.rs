@@ -25,7 +25,7 @@ impl Engine {
     /// reported entry, or if the certified checkpoint may depend on that event.
     fn replay_durable_journal(&self) -> Option<(Ledger, Tail)> {
         let own_voter = self.local.last_event?.id.voter;
-        let synced = self.commits.last_synced_event.map(|event| event.id).filter(|id| id.voter == own_voter);
+        let synced = self.commits.get_last_synced_event().map(|event| event.id).filter(|id| id.voter == own_voter);
         let is_exportable =
             |id: EventId| id.voter != own_voter || synced.is_some_and(|last| id.sequence <= last.sequence);
         let events = self.store.read_journal().ok()?.collect::<StoreResult<Vec<_>>>().ok()?;

@@ -25,7 +25,7 @@ impl Engine {
     /// From now on, each withdrawal is also recorded in `failure_store`, and a repetition of one that this store does not
     /// know is refused as `store_restored`. The withdrawals that the store already holds are added first.
     pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
-        self.commits.failure_store = Some(failure_store);
+        self.failure_store = Some(failure_store);
         if self.signer.is_restored {
             self.outbox.list_indices().into_iter().try_for_each(|index| self.refuse_withdrawn_request(index))?;
         }
@@ -34,7 +34,7 @@ impl Engine {
     }
 
     fn save_withdrawn_tag(&self, client: &ClientRequest) -> StoreResult<()> {
-        if let Some(failure_store) = &self.commits.failure_store
+        if let Some(failure_store) = &self.failure_store
             && !failure_store.contains_tag(client.compute_tag())?
         {
             failure_store.save_tag(client.compute_tag())?;
@@ -44,7 +44,7 @@ impl Engine {
 
     /// Refuses submission `index` if another store of this device has withdrawn it.
     pub(super) fn refuse_withdrawn_request(&mut self, index: SubmissionIndex) -> StoreResult<()> {
-        if let Some((failure_store, client)) = self.commits.failure_store.as_ref().zip(self.outbox.get_request(index))
+        if let Some((failure_store, client)) = self.failure_store.as_ref().zip(self.outbox.get_request(index))
             && failure_store.contains_tag(client.compute_tag())?
         {
             self.outbox.refuse_request(index, Rejection::StoreRestored);
@@ -128,8 +128,7 @@ impl Engine {
     }
 
     fn report_after_commit(&mut self, view: SubmissionView) {
-        self.commits.failed.insert(view.id.clone());
-        self.report.add_submission(self.now, view);
+        self.commits.stage_failure(self.now, view);
     }
 
     pub(in crate::engine) fn prune_withdrawals(&mut self) {
