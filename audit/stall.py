@@ -63,10 +63,12 @@ class StallCluster(Cluster):
         """Saves the statements of `nodes` in a directory named `operation`, and settles from those alone."""
         root = self.output_directory
         (directory := root / operation).mkdir()
+        challenge = "--challenge=" + self.nodes[0].run_command("issue", ["issuer", "challenge"])["challenge"]
         for node in nodes:
-            node.run_command("save", ["statement", f"--output={directory}/{node.index}.json"])
+            answer = [challenge] if node.index < self._staff_count else []
+            node.run_command("save", ["statement", f"--output={directory}/{node.index}.json", *answer])
         options = [f"--issuer={self._issuer}", f"--tickets={root}/tickets.csv", f"--vendors={root}/vendors.csv"]
-        options.append("--ended-at=2020-01-01T00:00Z")
+        options.append(challenge)
         self.nodes[0].run_command(operation, ["settle", str(directory), *options])
 
     def _register_member(self, node: Node, group_id: str) -> None:

@@ -22,5 +22,5 @@ entered is then missed.
 ## Costs
 
 - Scripts that settle open stalls now get status 3, and those that reissue before blocking need the new order or `--accept-stale`.
-- A device's clock dates its export. One that is fast can pass `--ended-at` early. A collector's nonce would remove that.
-- Former staff can sign a closed stall's statement late, with a list that omits later stalls. Collecting from every till covers it.
+- `--ended-at` and the hour of `reissue` trusted a device's clock, and any former staff. Bugs [971](bugs/bug-971-fast-clock-dates-a-statement.md) and
+  [1400](bugs/bug-1400-former-staff-confirm-a-vendor.md) replaced both with an answer from each device that opened a stall. A vendor with only archives answers from its upgraded till, or is declared lost.

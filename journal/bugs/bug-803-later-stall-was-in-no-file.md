@@ -2,7 +2,7 @@
 
 - **Found by** the operator tester, a model.
 - **Symptom.** A vendor handed in its first day's closing statement. The only till of its second stall was lost, and `settle` listed that stall's 70.00 as leftovers, with exit status 0.
-- **Fix.** Leftovers are provisional until each vendor has exported a statement after `--ended-at`. With `--vendors`, provisional leftovers give exit status 3.
+- **Fix.** Leftovers are provisional until each vendor has signed the operator's `--challenge` (at first a time, `--ended-at`: [bug 971](bug-971-fast-clock-dates-a-statement.md)). With `--vendors`, provisional leftovers give exit status 3.
 - **Test.** `leftovers_are_provisional_until_each_vendor_has_exported_after_the_event`.
 
 ## Why a correct settlement exits with 3 too

@@ -3,7 +3,7 @@
 use huddle_engine::{
     DebtsView, PaymentRequestView, Request, StatementView, Status, SubmissionId, SubmissionView, TicketView,
 };
-use huddle_types::{DoubleDrawProof, GroupId, PublicKey};
+use huddle_types::{Challenge, DoubleDrawProof, GroupId, PublicKey};
 use reqwest::{Method, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -79,6 +79,15 @@ pub struct EvidenceQuery {
     pub closing_only: bool,
     /// Also list the receipts of the purchases that are paid in full, for a stall that has lost its till.
     pub all_receipts: bool,
+}
+
+/// The parameters of a statement.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StatementQuery {
+    /// The operator's `huddle-challenge:...`, which a vendor's staff sign into the file.
+    pub challenge: Option<String>,
 }
 
 /// A top-up to submit to the group that it names.
@@ -229,7 +238,13 @@ impl GroupClient {
 
     /// Returns the statement of every final entry.
     pub async fn export_statement(&self) -> Result<StatementView> {
-        fetch_json(self.build_request(Method::GET, "/statement")).await
+        self.answer_challenge(None).await
+    }
+
+    /// Like [`Self::export_statement`]. The file also signs the operator's `challenge`, if there is one.
+    pub async fn answer_challenge(&self, challenge: Option<Challenge>) -> Result<StatementView> {
+        let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()) };
+        fetch_json(self.build_request(Method::GET, "/statement").query(&query)).await
     }
 
     /// Returns the receipt file of the entry at `position`.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use huddle_engine::bindings::parse_argument;
 use huddle_engine::{
-    CodePreview, CustomerSummary, GroupSettings, Metrics, PurchasePage, Request, ScannedCode, SubmissionId, TicketView,
+    CodePreview, CustomerSummary, GroupSettings, Metrics, PurchasePage, Request, ScannedCode, StatementView,
+    SubmissionId, TicketView,
 };
 use huddle_ledger::Proof;
 use huddle_node::{Node, NodeConfig, PurchaseOptions, Transport, TransportConfig};
@@ -73,6 +74,18 @@ impl HuddleNode {
     /// vendor. Repeating the call returns the same stall.
     pub fn reopen_stall(&self, stall: &HuddleGroup) -> Result<HuddleGroup> {
         self.0.reopen_stall(&stall.0).map(HuddleGroup).map_err(convert_error)
+    }
+
+    /// Like `HuddleGroup.exportStatement`. On a vendor's staff, the file also signs the ticket blocks that this device
+    /// holds and the operator's `challenge`, `huddle-challenge:...`.
+    pub fn export_statement(&self, stall: &HuddleGroup, challenge: Option<String>) -> Result<StatementView> {
+        let challenge = challenge.map(|text| parse_argument("challenge", &text)).transpose()?;
+        self.0.export_statement(&stall.0, challenge).map_err(convert_error)
+    }
+
+    /// Like `HuddleGroup.blockTicket`. Staff also keep `order` for their later stalls, so `stall` may be closed.
+    pub fn block_ticket(&self, stall: &HuddleGroup, order: &str) -> Result<bool> {
+        self.0.revoke_ticket(&stall.0, &parse_argument("order", order)?).map_err(convert_error)
     }
 
     /// Lists the vendor's other stalls of whose staff this device is or was. Settlement expects a statement of each.

@@ -3,9 +3,9 @@
 //! Settlement expects a statement of every stall that any list names. Each entry is a genesis record with the vendor's
 //! proof, so a list cannot name a stall of another vendor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{Genesis, GroupId, Hash, PublicKey, SecretKey, Signature, TimestampMs, Verifier};
+use huddle_types::{Challenge, Genesis, GroupId, Hash, PublicKey, SecretKey, Signature, TimestampMs, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::ProofError;
@@ -17,10 +17,23 @@ use crate::execution::ensure;
 pub struct KnownStalls {
     /// The genesis records, by increasing group id.
     pub stalls: Vec<Genesis>,
-    /// The exporting device's wall clock. The list cannot name a stall that was opened later.
+    /// The exporting device's wall clock, which is no evidence of when the list was signed.
     pub exported_at_ms: TimestampMs,
     /// The vendor's signature over both fields and the statement's digest.
     signature: Signature,
+    /// With the vendor's signature over it and `signature`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    attestation: Option<(Attestation, Signature)>,
+}
+
+/// What the exporting device had from the operator before it signed its [`KnownStalls`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attestation {
+    /// The list names every stall that the device opened before the operator created this.
+    pub challenge: Option<Challenge>,
+    /// The keys of the tickets that every stall which the device opens later refuses.
+    pub blocked_tickets: BTreeSet<PublicKey>,
 }
 
 /// Returns the keys of the issuer and the vendor of a stall that has a vendor identity.
@@ -48,7 +61,21 @@ impl KnownStalls {
         let by_id: BTreeMap<GroupId, _> = others.map(|stall| (stall.compute_group_id(), stall.clone())).collect();
         let stalls = Vec::from_iter(by_id.into_values());
         let signature = vendor_key.sign(&compute_digest(statement_digest, &stalls, exported_at_ms));
-        Self { stalls, exported_at_ms, signature }
+        Self { stalls, exported_at_ms, signature, attestation: None }
+    }
+
+    pub(crate) fn add_attestation(&mut self, attestation: Attestation, vendor_key: &SecretKey) {
+        let signature = vendor_key.sign(&self.compute_attestation_digest(&attestation));
+        self.attestation = Some((attestation, signature));
+    }
+
+    fn compute_attestation_digest(&self, attestation: &Attestation) -> Hash {
+        Hash::compute("huddle/attestation", &(&self.signature, attestation))
+    }
+
+    /// Returns what the device attested with this list.
+    pub fn get_attestation(&self) -> Option<&Attestation> {
+        self.attestation.as_ref().map(|(attestation, _)| attestation)
     }
 
     /// Checks that the vendor of `genesis` signed this list for the statement, and opened each stall in it.
@@ -58,8 +85,13 @@ impl KnownStalls {
         verifier: &dyn Verifier,
     ) -> Result<(), ProofError> {
         let digest = compute_digest(statement_digest, &self.stalls, self.exported_at_ms);
+        let attested =
+            self.attestation.iter().map(|(each, signature)| (self.compute_attestation_digest(each), signature));
+        let mut signatures = attested.chain([(digest, &self.signature)]);
         ensure(
-            get_vendor_keys(genesis).is_some_and(|(_, key)| verifier.verify(&key, &digest, &self.signature)),
+            get_vendor_keys(genesis).is_some_and(|(_, key)| {
+                signatures.all(|(digest, signature)| verifier.verify(&key, &digest, signature))
+            }),
             ProofError::Invalid("the vendor's signature over known_stalls does not verify"),
         )?;
         ensure(
@@ -125,11 +157,29 @@ mod tests {
     }
 
     #[test]
+    fn edited_or_transplanted_attestation_does_not_verify() {
+        let attest_file = |stalls: &[Genesis], vendor_index| -> Value {
+            let file = export_file(Statement::from_genesis(open_stall(0, 0)), 0, stalls).to_string();
+            let attestation = Attestation { challenge: Some(Challenge([1; 10])), ..Attestation::default() };
+            let vendor_key = issue_identity(vendor_index).seed.to_secret_key();
+            crate::attest_statement(&file, attestation, &vendor_key).unwrap().parse().unwrap()
+        };
+        let [mut edited, mut transplanted] = [0, 0].map(|vendor_index| attest_file(&[], vendor_index));
+        assert!(verify_file(&edited).unwrap().get_known_stalls().unwrap().get_attestation().is_some());
+        edited["known_stalls"]["attestation"][0]["challenge"][0] = 2.into();
+        transplanted["known_stalls"]["attestation"] =
+            attest_file(&[open_stall(0, 1)], 0)["known_stalls"]["attestation"].take();
+        for file in [edited, transplanted, attest_file(&[], 1)] {
+            assert!(matches!(verify_file(&file), Err(ProofError::Invalid(cause)) if cause.contains("signature")));
+        }
+    }
+
+    #[test]
     fn list_with_a_stall_of_another_vendor_does_not_verify() {
         let (genesis, stalls) = (open_stall(0, 0), vec![open_stall(1, 1)]);
         let signature = issue_identity(0).seed.to_secret_key().sign(&compute_digest(&Hash::ZERO, &stalls, 7));
-        let result =
-            KnownStalls { stalls, exported_at_ms: 7, signature }.verify((&genesis, &Hash::ZERO), &DirectVerifier);
+        let result = KnownStalls { stalls, exported_at_ms: 7, signature, attestation: None }
+            .verify((&genesis, &Hash::ZERO), &DirectVerifier);
         assert!(matches!(result, Err(ProofError::Invalid(cause)) if cause.contains("did not sign")));
     }
 }

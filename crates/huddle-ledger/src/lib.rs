@@ -59,12 +59,14 @@ pub use debts::{CopyState, CountedExpense, Debts, GroupDebts, NetPosition};
 pub use draw_index::DrawIndex;
 pub use expenses::{build_expense, check_carried_size};
 pub use identity::Identity;
-pub use known_stalls::KnownStalls;
+pub use known_stalls::{Attestation, KnownStalls};
 pub use ledger::Ledger;
 pub use log_conflict::LogConflict;
 pub use membership::Membership;
 pub use prepare::{PrepareError, split_expense};
-pub use proof_file::{MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, mark_ticket_evidence, verify_proof_file};
+pub use proof_file::{
+    MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, attest_statement, mark_ticket_evidence, verify_proof_file,
+};
 pub use provisional::{ProvisionalLedger, affects_debts};
 pub use receipt::Receipt;
 pub use refund::get_refunded_total;

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use huddle_types::{
     CertificateConflict, DoubleDrawProof, ForkProof, Genesis, GroupId, InvalidEvent, PublicKey, Purpose, SaleReceipt,
-    SaleResult, SaleTerms, Verifier,
+    SaleResult, SaleTerms, SecretKey, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::execution::ensure;
 use crate::{
-    AuditError, ChainError, ConflictingResult, HistoryConflict, Identity, KnownStalls, LogConflict, Receipt,
-    SaleConflict, SnapshotError, Statement, VerifiedSaleReceipt, VerifiedStatement,
+    Attestation, AuditError, ChainError, ConflictingResult, HistoryConflict, Identity, KnownStalls, LogConflict,
+    Receipt, SaleConflict, SnapshotError, Statement, VerifiedSaleReceipt, VerifiedStatement,
 };
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
@@ -110,6 +110,14 @@ impl Proof {
 pub fn mark_ticket_evidence(file: &str) -> Option<String> {
     let envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
     serde_json::to_string(&Envelope { is_ticket_evidence: true, ..envelope }).ok()
+}
+
+/// Returns the statement `file` with `attestation`, or `None` if it has no [`KnownStalls`]. The device must have had all
+/// of `attestation` before it exported `file`.
+pub fn attest_statement(file: &str, attestation: Attestation, vendor_key: &SecretKey) -> Option<String> {
+    let mut envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
+    envelope.known_stalls.as_mut()?.add_attestation(attestation, vendor_key);
+    serde_json::to_string(&envelope).ok()
 }
 
 /// Parses and verifies a proof file of any kind, with no node and no group state.

@@ -1,5 +1,6 @@
 //! The calls that clients make on a device.
 
+mod attestation;
 mod continuation;
 mod deletion;
 mod migration;

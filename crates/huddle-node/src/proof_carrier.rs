@@ -58,6 +58,13 @@ impl ProofCarrier {
         Ok(())
     }
 
+    /// Stores the verified `revocation` from the issuer of one of this device's stalls.
+    pub fn save_revocation(&mut self, revocation: TicketRevocation, store: &DeviceStore) -> Result<()> {
+        self.stall_issuers.insert(revocation.issuer);
+        self.add_revocations([revocation]);
+        self.save_blocks(store)
+    }
+
     /// Returns one verified proof per ticket.
     pub fn list_proofs(&mut self, groups: &[Group]) -> Vec<DoubleDrawProof> {
         self.collect_proofs(groups);

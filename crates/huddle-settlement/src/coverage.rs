@@ -3,11 +3,14 @@
 //! A statement is *final* if no sale can follow it: its stall is closed, or the operator has declared it lost. For the
 //! replacement of one ticket, a statement that shows its block is final too. Each stall that any file names needs a
 //! final statement, and each listed vendor needs one that it signed, because only that lists its other stalls.
+//!
+//! No clock dates that list. An *answer* is a statement that signs the operator's challenge, or for a replacement the
+//! ticket's block. Each device that opened a stall must answer, because only it knows what it opened next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use huddle_ledger::VerifiedStatement;
+use huddle_ledger::{Attestation, VerifiedStatement};
 use huddle_types::{GroupId, Name, PublicKey, TimestampMs};
 use serde::Serialize;
 
@@ -22,8 +25,11 @@ pub struct StaleSource {
     pub id: SourceId,
     /// Its name.
     pub name: Name,
-    /// The time of a stall's last known block, or of the export of a vendor's last statement.
+    /// The time of a stall's last known block, or of the export of a vendor's last statement, by that device's clock.
     pub known_until_ms: TimestampMs,
+    /// The vendor's stalls whose founders have not signed the challenge, or do not hold the block.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unanswered_stalls: Vec<GroupId>,
 }
 
 /// What a [`StaleSource`] is.
@@ -32,7 +38,7 @@ pub struct StaleSource {
 pub enum SourceId {
     /// A stall with no final statement.
     Stall(GroupId),
-    /// A vendor that signed no final statement, or none since [`Terms::ended_at_ms`].
+    /// A vendor that signed no final statement, or has not answered.
     Vendor(PublicKey),
 }
 
@@ -41,19 +47,14 @@ impl fmt::Display for StaleSource {
         let name = &self.name;
         match self.id {
             SourceId::Stall(group) => write!(formatter, "NOT CLOSED \"{name}\" ({group}): it may have later sales"),
-            SourceId::Vendor(_) => write!(formatter, "STALE \"{name}\": the vendor may have a later stall"),
+            SourceId::Vendor(_) => {
+                write!(formatter, "STALE \"{name}\": the vendor may have a later stall")?;
+                self.unanswered_stalls.iter().try_for_each(|group| {
+                    write!(formatter, "; the device that opened {group} has not answered (--lost-stall if it is gone)")
+                })
+            }
         }
     }
-}
-
-/// A vendor's last final statement. A stall that it opened later is in no list.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct VendorStatement {
-    /// The vendor.
-    #[serde(flatten)]
-    pub vendor: Vendor,
-    /// The exporting device's clock, or the time of the last block in a file from before release 0.5.
-    pub exported_at_ms: TimestampMs,
 }
 
 fn is_old_staff_file(statement: &VerifiedStatement) -> bool {
@@ -100,16 +101,49 @@ impl Coverage<'_> {
         }
     }
 
-    /// Returns whether the terms list every payee, and each vendor exported one of `statements` after the event.
-    pub fn excludes_unknown_stalls(&self, statements: &[VendorStatement]) -> bool {
-        let Terms { vendors, registered_groups, ended_at_ms, .. } = self.terms;
-        let confirming = statements.iter().filter(|each| ended_at_ms.is_some_and(|time| each.exported_at_ms >= time));
-        let confirmed_keys = BTreeSet::from_iter(confirming.map(|each| each.vendor.key));
-        !(vendors.is_empty() && registered_groups.is_empty())
-            && vendors.iter().chain(self.stalls.iter_vendors()).all(|vendor| confirmed_keys.contains(&vendor.key))
+    /// Returns whether the terms list every payee, and have a challenge for the vendors among them.
+    pub fn excludes_unknown_stalls(&self) -> bool {
+        let Terms { vendors, registered_groups, challenge, .. } = self.terms;
+        let listed_keys = BTreeSet::from_iter(vendors.iter().map(|vendor| vendor.key));
+        (if vendors.is_empty() { !registered_groups.is_empty() } else { challenge.is_some() })
+            && self.stalls.iter_vendors().all(|vendor| listed_keys.contains(&vendor.key))
     }
 
-    /// Reports each listed vendor as missing, as stale or with its last final statement.
+    fn requires_answers(&self) -> bool {
+        self.lost_ticket.map_or(self.terms.challenge.is_some(), |key| self.terms.blocked_tickets.contains(key))
+    }
+
+    /// Returns whether the exporter of `statement` holds the block of the lost ticket, or else has signed the challenge.
+    fn is_answer(&self, statement: &VerifiedStatement) -> bool {
+        let Some(known_stalls) = statement.get_known_stalls() else { return false };
+        let is_attested = |attestation: &Attestation| match self.lost_ticket {
+            Some(key) => attestation.blocked_tickets.contains(key),
+            None => attestation.challenge == self.terms.challenge,
+        };
+        self.shows_block(statement) || known_stalls.get_attestation().is_some_and(is_attested)
+    }
+
+    /// Returns `None` if `vendor` has answered, and otherwise the stalls whose founders have not. `copies` are its files.
+    fn find_unanswered_stalls(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<Vec<GroupId>> {
+        let answers = Vec::from_iter(copies.iter().filter(|copy| self.is_answer(copy)));
+        // A founder stores the blocks that its stall orders.
+        let founders = copies.iter().filter(|copy| self.shows_block(copy)).map(|copy| copy.genesis().founder);
+        let devices = BTreeSet::from_iter(answers.iter().filter_map(|copy| copy.get_exporter()).chain(founders));
+        let (mut unanswered, mut lost_devices) = (Vec::new(), BTreeSet::new());
+        for (group, founder) in self.stalls.list_last_stalls(&vendor.key) {
+            if self.terms.lost_groups.contains(&group) {
+                lost_devices.insert(founder);
+            } else if !devices.contains(&founder) {
+                unanswered.push(group);
+            }
+        }
+        // Staff who have outlived a lost till may have reopened its stall.
+        let has_other_staff = (copies.iter().filter(|copy| copy.get_known_stalls().is_some()))
+            .any(|copy| copy.get_exporter().is_none_or(|key| !lost_devices.contains(&key)));
+        (!unanswered.is_empty() || answers.is_empty() && has_other_staff).then_some(unanswered)
+    }
+
+    /// Reports each listed vendor that is missing or stale.
     pub fn report_vendors(
         &self,
         copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
@@ -118,30 +152,31 @@ impl Coverage<'_> {
         let mut reported_keys = BTreeSet::new();
         for vendor in self.terms.vendors.iter().filter(|vendor| reported_keys.insert(vendor.key)) {
             let groups = Vec::from_iter(self.stalls.iter_groups(&vendor.key));
-            let copies = groups.iter().filter_map(|group| copies_by_group.get(group)).flatten();
-            let exports = copies.clone().filter_map(|copy| Some((self.is_final(copy), get_vendor_export_time(copy)?)));
-            let Some((is_final, exported_at_ms)) = exports.max() else {
-                let has_lost_stall = groups.iter().any(|group| self.terms.lost_groups.contains(group));
-                settlement.missing_vendors.extend((!has_lost_stall).then(|| vendor.clone()));
+            let copies = Vec::from_iter(groups.iter().filter_map(|group| copies_by_group.get(group)).flatten());
+            let exports = copies.iter().filter_map(|copy| Some((self.is_final(copy), get_vendor_export_time(copy)?)));
+            let export = exports.max();
+            if export.is_none() && !groups.iter().any(|group| self.terms.lost_groups.contains(group)) {
+                settlement.missing_vendors.push(vendor.clone());
                 continue;
-            };
-            if is_final {
-                settlement.vendor_statements.push(VendorStatement { vendor: vendor.clone(), exported_at_ms });
             }
-            let has_final_copy =
-                |group| copies_by_group.get(group).into_iter().flatten().any(|copy| self.is_final(copy));
-            let is_stale = if is_final {
-                // A later stall inherits the blocks of the device that opens it.
-                self.terms.ended_at_ms.is_some_and(|ended_at_ms| exported_at_ms < ended_at_ms)
-                    && !copies.into_iter().any(|copy| copy.get_known_stalls().is_some() && self.shows_block(copy))
-            } else {
-                // Otherwise the stall itself is reported.
-                groups.iter().all(|group| has_final_copy(group) || self.terms.lost_groups.contains(group))
+            let is_final_stall = |group: &GroupId| {
+                self.terms.lost_groups.contains(group)
+                    || copies_by_group.get(group).into_iter().flatten().any(|copy| self.is_final(copy))
             };
-            settlement.stale_sources.extend(is_stale.then(|| StaleSource {
+            let has_final_export = export.is_some_and(|(is_final, _)| is_final);
+            let unanswered_stalls = if !has_final_export && !groups.iter().all(is_final_stall) {
+                // The stall itself is reported.
+                None
+            } else if self.requires_answers() {
+                self.find_unanswered_stalls(vendor, &copies)
+            } else {
+                (export.is_some() && !has_final_export).then(Vec::new)
+            };
+            settlement.stale_sources.extend(unanswered_stalls.map(|unanswered_stalls| StaleSource {
                 id: SourceId::Vendor(vendor.key),
                 name: vendor.name.clone(),
-                known_until_ms: exported_at_ms,
+                known_until_ms: export.map_or(0, |(_, exported_at_ms)| exported_at_ms),
+                unanswered_stalls,
             }));
         }
     }

@@ -19,7 +19,7 @@ mod withholding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{FIRST_SALE_ACCOUNT, VerifiedStatement};
-use huddle_types::{Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TimestampMs, TopUp};
+use huddle_types::{Challenge, Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TopUp};
 use serde::Serialize;
 
 use crate::coverage::Coverage;
@@ -27,7 +27,7 @@ use crate::disputes::Claimant;
 use crate::selection::Selection;
 
 pub use completeness::{HeldTickets, IncompleteReason};
-pub use coverage::{SourceId, StaleSource, VendorStatement};
+pub use coverage::{SourceId, StaleSource};
 pub use files::{FileError, RefusedFile, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use holds::TicketHold;
@@ -58,11 +58,11 @@ pub struct Terms {
     pub issued_top_ups: Vec<TopUp>,
     /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
     pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
-    /// The keys of the tickets that the operator has blocked.
+    /// The keys of the tickets that the operator has blocked. [`compute_remainder`] requires that each of `vendors` holds
+    /// the block of its ticket, if that is among them.
     pub blocked_tickets: BTreeSet<PublicKey>,
-    /// When the event ended. Each of `vendors` then needs a statement that it exported no earlier, or for
-    /// [`compute_remainder`] one that shows the block.
-    pub ended_at_ms: Option<TimestampMs>,
+    /// The nonce that the operator created after the event. Each of `vendors` must then have signed it.
+    pub challenge: Option<Challenge>,
 }
 
 /// The outcome of all groups.
@@ -82,10 +82,8 @@ pub struct Settlement {
     pub stale_sources: Vec<StaleSource>,
     /// The [`Terms::lost_groups`] that are registered, or that a file names.
     pub lost_stalls: Vec<GroupId>,
-    /// One for each of [`Terms::vendors`] that signed a final statement.
-    pub vendor_statements: Vec<VendorStatement>,
     /// False if a stall that no file names may have drawn from the tickets, or if the settlement is not complete. To
-    /// exclude such a stall, the terms must list every payee, and each vendor must confirm [`Terms::ended_at_ms`].
+    /// exclude such a stall, the terms must list every payee, and each vendor must have signed [`Terms::challenge`].
     pub are_leftovers_final: bool,
 }
 
@@ -128,7 +126,7 @@ fn settle_groups(
     let coverage = Coverage { terms, stalls: &stalls, lost_ticket };
     coverage.report_stalls(&copies_by_group, &mut settlement);
     coverage.report_vendors(&copies_by_group, &mut settlement);
-    settlement.are_leftovers_final = coverage.excludes_unknown_stalls(&settlement.vendor_statements);
+    settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
     let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
     for (group, copies) in copies_by_group {
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
@@ -148,6 +146,7 @@ fn settle_groups(
                     id: SourceId::Stall(group),
                     name: name.clone(),
                     known_until_ms,
+                    unanswered_stalls: Vec::new(),
                 }));
             } else {
                 selection.withhold_unregistered();

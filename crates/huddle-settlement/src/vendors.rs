@@ -1,6 +1,6 @@
 //! The stalls that were opened with the operator's vendor identities.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::VerifiedStatement;
 use huddle_types::{Genesis, GroupId, Name, PublicKey};
@@ -23,6 +23,8 @@ pub struct Vendor {
 pub(crate) struct VendorStalls {
     /// The stalls whose genesis record is known.
     vendors: BTreeMap<GroupId, Vendor>,
+    /// The founder and the predecessor of each of those stalls, by the vendor's key.
+    origins: BTreeMap<PublicKey, BTreeMap<GroupId, (PublicKey, Option<GroupId>)>>,
     /// The stalls that another one names by id, with the name of that one.
     referenced: BTreeMap<GroupId, Name>,
 }
@@ -38,9 +40,9 @@ impl VendorStalls {
             let known_stalls = statement.get_known_stalls().into_iter().flat_map(|known| &known.stalls);
             for genesis in known_stalls.chain([statement.genesis()]) {
                 let Some(proof) = &genesis.extension.vendor else { continue };
-                stalls
-                    .vendors
-                    .insert(genesis.compute_group_id(), Vendor { key: proof.key, name: genesis.name.clone() });
+                let group = genesis.compute_group_id();
+                stalls.origins.entry(proof.key).or_default().insert(group, (genesis.founder, proof.previous_group));
+                stalls.vendors.insert(group, Vendor { key: proof.key, name: genesis.name.clone() });
                 proof.previous_group.into_iter().for_each(|group| stalls.add_reference(group, &genesis.name));
             }
         }
@@ -68,7 +70,15 @@ impl VendorStalls {
 
     /// Iterates over the ids of the stalls of the vendor with `key`.
     pub fn iter_groups(&self, key: &PublicKey) -> impl Iterator<Item = GroupId> {
-        self.vendors.iter().filter(move |(_, vendor)| vendor.key == *key).map(|(&group, _)| group)
+        self.origins.get(key).into_iter().flat_map(BTreeMap::keys).copied()
+    }
+
+    /// Lists the stalls of the vendor with `key` that their own founder has not replaced, each with that founder.
+    pub fn list_last_stalls(&self, key: &PublicKey) -> Vec<(GroupId, PublicKey)> {
+        let origins = self.origins.get(key).into_iter().flatten();
+        let replaced = BTreeSet::from_iter(origins.clone().map(|(_, origin)| *origin));
+        let stalls = origins.map(|(&group, &(founder, _))| (group, founder));
+        stalls.filter(|&(group, founder)| !replaced.contains(&(founder, Some(group)))).collect()
     }
 
     pub fn get_claimant(&self, group: &GroupId, terms: &Terms) -> Claimant {

@@ -6,6 +6,7 @@ mod byte_array;
 mod abridged;
 mod account;
 mod amount;
+mod challenge;
 mod checkpoint;
 pub mod codec;
 mod condition;
@@ -42,6 +43,7 @@ pub use account::{
     Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws, TicketReturns,
 };
 pub use amount::{Amount, Balance, Currency, InvalidCurrency, MAX_AMOUNT};
+pub use challenge::Challenge;
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
 };

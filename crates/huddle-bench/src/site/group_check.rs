@@ -49,6 +49,10 @@ impl<'a> GroupCheck<'a> {
         Self { plan, index, members, statements: Vec::new(), latencies_us: Vec::new(), violations: Vec::new() }
     }
 
+    pub fn has_founder_statement(&self) -> bool {
+        self.statements.iter().any(|statement| statement.get_exporter() == Some(statement.genesis().founder))
+    }
+
     pub fn find_closing_statement(&self) -> Option<&VerifiedStatement> {
         self.statements.iter().find(|statement| statement.is_closed())
     }

@@ -62,7 +62,7 @@ pub fn merge_results(paths: &[PathBuf], huddle_program: &Path) -> Result<SiteRep
         result.members.into_iter().for_each(|member| members.entry(member.group).or_default().push(member));
         customers.extend(result.customers);
     }
-    let RunParameters { scenario, shard_count, start_unix_s } =
+    let RunParameters { scenario, shard_count, .. } =
         run.with_context(|| format!("found no *{RESULT_FILE_SUFFIX} file"))?;
     scenario.validate()?;
     let plan = Plan::new(scenario);
@@ -71,9 +71,8 @@ pub fn merge_results(paths: &[PathBuf], huddle_program: &Path) -> Result<SiteRep
         shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
     });
     report.check_customers(customers, &mut evidence);
-    let ended_unix_s = (start_unix_s + plan.scenario.get_load_end_s() as u64).cast_signed();
     let huddle_program = crate::process::prepare_launcher(huddle_program)?;
-    let (settlement, violations) = check_settlement(&plan, &evidence, ended_unix_s, &huddle_program)?;
+    let (settlement, violations) = check_settlement(&plan, &evidence, &huddle_program)?;
     report.settlement = settlement;
     report.violations.extend(violations);
     report.device_count = placement.devices.len();
@@ -120,7 +119,8 @@ impl SiteReport {
                 evidence.files.extend(result.audit.as_ref().and_then(|audit| audit.statement.clone()));
             }
             let closing = check.find_closing_statement();
-            evidence.is_complete &= closing.is_some();
+            evidence.is_complete &=
+                closing.is_some() && (group.kind != GroupKind::Stall || check.has_founder_statement());
             if let Some(statement) = closing.filter(|_| group.kind == GroupKind::Kitty) {
                 let credits = statement.list_accounts().into_iter().map(|account| i128::from(account.balance.max(0)));
                 evidence.kitty_credits.insert(*statement.group(), credits.sum());

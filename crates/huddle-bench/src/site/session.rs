@@ -91,7 +91,10 @@ impl Session {
                 violations.push(format!("P6: the acknowledged transfer {index} is lost"));
             }
         }
-        let statement = if self.is_statement_source() { self.client.export_statement().await.ok() } else { None };
+        let is_stall = self.shard.plan.groups[self.member.group].kind == GroupKind::Stall;
+        let challenge = is_stall.then_some(super::settlement::CHALLENGE);
+        let statement =
+            if self.is_statement_source() { self.client.answer_challenge(challenge).await.ok() } else { None };
         let (statement, has_gap) = (statement.map(|view| view.file), status.missing_entry_count > 0);
         let observed_since_s = self.shard.started_s;
         Ok(Audit { phase: status.phase, head: status.log_head, has_gap, observed_since_s, statement, violations })

@@ -6,13 +6,15 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
-use huddle_types::{GroupId, PublicKey};
+use huddle_types::{Challenge, GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{TICKET_VALUE, TOP_UP_AMOUNT};
 use super::plan::{GroupKind, Plan};
 
 /// The exit status with which `huddle settle` says that something is missing.
+/// The staff sign it only in their audits, which follow the load.
+pub(super) const CHALLENGE: Challenge = Challenge([0; 10]);
 const INCOMPLETE_STATUS: i32 = 3;
 
 /// What the shards have collected and observed.
@@ -26,7 +28,7 @@ pub(super) struct Evidence {
     pub takings: BTreeMap<usize, i128>,
     /// What each device saw applied, if it saw every result and each of its stalls has closed.
     pub spending: BTreeMap<usize, i128>,
-    /// Whether every group has a closing statement.
+    /// Whether every group has a closing statement, and every stall a statement of its till.
     pub is_complete: bool,
 }
 
@@ -91,8 +93,8 @@ struct Payment {
     amount: i128,
 }
 
-/// Runs `huddle_program` as the operator would after the load, which ended at `ended_unix_s`.
-fn run_settle(plan: &Plan, files: &[String], ended_unix_s: i64, huddle_program: &Path) -> Result<(i32, Output)> {
+/// Runs `huddle_program` as the operator would after the load.
+fn run_settle(plan: &Plan, files: &[String], huddle_program: &Path) -> Result<(i32, Output)> {
     let directory = tempfile::tempdir()?;
     let write_file = |name: &str, content: &str| {
         fs::write(directory.path().join(name), content)
@@ -110,8 +112,8 @@ fn run_settle(plan: &Plan, files: &[String], ended_unix_s: i64, huddle_program: 
         let tickets = devices.into_iter().map(|&device| format!("{}\n", plan.derive_ticket(device)));
         write_file("vendors.csv", &format!("vendor\n{}", String::from_iter(vendors)))?;
         write_file("tickets.csv", &format!("ticket\n{}", String::from_iter(tickets)))?;
-        command.args(["--vendors", "vendors.csv", "--tickets", "tickets.csv", "--ended-at"]);
-        command.arg(jiff::Timestamp::from_second(ended_unix_s)?.to_string());
+        command.args(["--vendors", "vendors.csv", "--tickets", "tickets.csv", "--challenge"]);
+        command.arg(CHALLENGE.to_string());
     }
     let output = command.output().with_context(|| format!("cannot run {}", huddle_program.display()))?;
     match output.status.code() {
@@ -130,13 +132,12 @@ fn run_settle(plan: &Plan, files: &[String], ended_unix_s: i64, huddle_program: 
 pub(super) fn check_settlement(
     plan: &Plan,
     evidence: &Evidence,
-    ended_unix_s: i64,
     huddle_program: &Path,
 ) -> Result<(SettlementSummary, Vec<String>)> {
     if evidence.files.is_empty() {
         return Ok((SettlementSummary { exit_status: INCOMPLETE_STATUS, ..SettlementSummary::default() }, Vec::new()));
     }
-    let (exit_status, output) = run_settle(plan, &evidence.files, ended_unix_s, huddle_program)?;
+    let (exit_status, output) = run_settle(plan, &evidence.files, huddle_program)?;
     let payouts = BTreeMap::from_iter(
         output.currencies.iter().flat_map(|book| &book.payouts).map(|each| (each.key, each.amount)),
     );

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use huddle_engine::GroupSettings;
-use huddle_types::{Amount, BearerTicket, Currency, GroupId, KeySeed, PublicKey, SecretKey, TopUp};
+use huddle_types::{Amount, BearerTicket, Challenge, Currency, GroupId, KeySeed, PublicKey, SecretKey, TopUp};
 use serde_json::json;
 
 use self::control_totals::{ControlTotalOptions, ControlTotals, check_orders};
@@ -38,6 +38,13 @@ pub enum IssuerCommand {
                             huddle issuer ticket --csv orders.csv --expected-count 812 --expected-total 40600 \
                             --output tickets.csv --key issuer.key")]
     Ticket(IssueOptions),
+    /// Print a new random challenge. A statement that signs it was saved afterwards, so create it once the event has ended
+    #[command(after_help = "Example:\n  huddle issuer challenge --qr")]
+    Challenge {
+        /// Also draw the text as a QR code
+        #[arg(long)]
+        qr: bool,
+    },
     Vendor(super::vendor::VendorCommand),
     Block(super::lost_ticket::BlockCommand),
     Reissue(super::lost_ticket::ReissueCommand),
@@ -109,6 +116,11 @@ impl IssuerCommand {
                 print_key(huddle_node::load_or_create_key(&key_file)?)
             }
             Self::ShowKey { key_file } => print_key(huddle_node::load_key(&key_file)?),
+            Self::Challenge { qr } => {
+                let text = Challenge(rand::random()).to_string();
+                let image = if qr { render_qr_code(&text)? } else { String::new() };
+                context.output.print_value(&json!({ "challenge": text }), image + &text)
+            }
             Self::Vendor(command) => command.run(context),
             Self::Block(command) => command.run(context),
             Self::Reissue(command) => command.run(context),

@@ -13,7 +13,7 @@ use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
-use super::settle::staleness::{compute_earliest_fresh_time, describe_lost_stall, describe_stale_source};
+use super::settle::staleness::{describe_lost_stall, describe_stale_source};
 use super::settle::{find_statement_files, read_stall_ids, read_vendors};
 use crate::spreadsheet::{COPY_ONLY_LETTER, Sheet, escape_text, is_unambiguous_text};
 
@@ -74,7 +74,7 @@ impl BlockCommand {
 /// Issue a new ticket for what is left of a lost one, after the stalls have blocked it
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
-    huddle issuer block TICKET_KEY --key issuer.key    # staff enter it at each open stall, and then save a statement\n  \
+    huddle issuer block TICKET_KEY --key issuer.key    # staff enter it at each stall, and then save a statement\n  \
     huddle issuer reissue TICKET_KEY --key issuer.key --tickets tickets.csv --statements statements --vendors vendors.csv")]
 pub struct ReissueCommand {
     #[command(flatten)]
@@ -146,8 +146,8 @@ impl ReissueCommand {
         if !stale_sources.is_empty() && !self.accept_stale {
             let message = format!(
                 "ticket {lost_key} may have paid more than --statements shows:\n{stale_text}\nHave the staff of each open \
-                 stall run `huddle ticket block {revocation}` and then save a new statement. A vendor with no open stall \
-                 needs one from the last hour. Or pass --accept-stale, and bear \
+                 stall run `huddle ticket block {revocation}` and then save a new statement. So must each till whose \
+                 stall is closed. Or pass --accept-stale, and bear \
                  what the ticket has paid since"
             );
             return Err(build_error("stale_statement", message));
@@ -201,12 +201,11 @@ impl ReissueCommand {
         }
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
-        let ended_at_ms = Some(compute_earliest_fresh_time());
         let mut lost_groups = self.lost.select_decision_file().read_decisions()?.lost_stalls;
         lost_groups.extend(&self.lost_stalls.lost_stalls);
         compute_remainder(
             statements,
-            Terms { registered_groups, vendors, lost_groups, ended_at_ms, ..Terms::default() },
+            Terms { registered_groups, vendors, lost_groups, blocked_tickets: [lost.key].into(), ..Terms::default() },
             lost,
         )
         .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))

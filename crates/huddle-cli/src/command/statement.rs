@@ -11,7 +11,7 @@ use huddle_engine::{Phase, Request, StatementView};
 use huddle_ledger::{
     HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
 };
-use huddle_types::{DirectVerifier, Hash};
+use huddle_types::{Challenge, DirectVerifier, Hash};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -39,6 +39,9 @@ pub struct StatementCommand {
     /// Write the statement to this file
     #[arg(long = "output", value_name = "FILE")]
     output_file: Option<PathBuf>,
+    /// The operator's huddle-challenge:..., which proves that a vendor saved the statement after the event
+    #[arg(long, value_name = "TEXT", requires = "output_file")]
+    challenge: Option<Challenge>,
     #[command(flatten)]
     timeout: TimeoutOption,
 }
@@ -47,7 +50,8 @@ impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let balance = fetch_balance(&group, self.timeout).await?;
-        let view = self.timeout.poll_request(async || group.client.export_statement().await, |_| true).await?;
+        let export_statement = async || group.client.answer_challenge(self.challenge).await;
+        let view = self.timeout.poll_request(export_statement, |_| true).await?;
         if let Some(path) = &self.output_file {
             write_proof_file(path, &view.file)?;
         }

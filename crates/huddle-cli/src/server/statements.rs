@@ -3,13 +3,14 @@
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use huddle_engine::{DebtsView, Engine, PaymentRequestView, StatementView, Status};
+use huddle_api::StatementQuery;
+use huddle_engine::{DebtsView, PaymentRequestView, StatementView, Status};
 use huddle_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::error::ApiResult;
-use super::extract::{GroupPath, Json, Path, PositionPath, SelectedGroup};
+use super::error::{ApiError, ApiResult};
+use super::extract::{GroupPath, Json, Path, PositionPath, Query, SelectedGroup};
 
 pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
@@ -53,10 +54,15 @@ async fn continue_group(State(node): State<Node>, SelectedGroup(group): Selected
 /// Get the final balances, who pays whom, and the file that proves them
 ///
 /// It covers every entry that this node has reported as final, and needs no contact with the group.
-#[utoipa::path(get, path = "/v1/groups/{group_id}/statement", tag = "log", params(GroupPath),
+#[utoipa::path(get, path = "/v1/groups/{group_id}/statement", tag = "log", params(GroupPath, StatementQuery),
     responses((status = OK, body = StatementView)))]
-async fn export_statement(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<StatementView>> {
-    Ok(Json(group.update(Engine::export_statement)?))
+async fn export_statement(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<StatementQuery>,
+) -> ApiResult<Json<StatementView>> {
+    let challenge = query.challenge.as_deref().map(str::parse).transpose().map_err(ApiError::from_invalid_argument)?;
+    Ok(Json(node.export_statement(&group, challenge)?))
 }
 
 /// Get the receipt of a final entry as a file for `huddle verify` and `huddle settle`

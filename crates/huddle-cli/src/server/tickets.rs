@@ -93,15 +93,16 @@ async fn block_ticket(
 
 /// Have the group refuse a ticket by its issuer's order
 ///
-/// Repeat the request until `is_blocked` is true.
+/// Repeat the request until `is_blocked` is true. Staff keep the order for their later stalls, so the stall may be closed.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/revoked-tickets", tag = "tickets", params(GroupPath),
     request_body = TicketBlockOrder, responses((status = OK, body = TicketBlock)))]
 async fn revoke_ticket(
+    State(node): State<Node>,
     SelectedGroup(group): SelectedGroup,
     Json(order): Json<TicketBlockOrder>,
 ) -> ApiResult<Json<TicketBlock>> {
     let revocation: TicketRevocation = order.block.parse().map_err(ApiError::from_invalid_argument)?;
-    Ok(Json(TicketBlock { is_blocked: group.update(|engine, now| engine.submit_revocation(now, &revocation))? }))
+    Ok(Json(TicketBlock { is_blocked: node.revoke_ticket(&group, &revocation)? }))
 }
 
 /// List the statements and receipts which prove that groups gave value back to the device's tickets

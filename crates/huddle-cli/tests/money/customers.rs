@@ -41,12 +41,13 @@ impl Market {
 
     /// Runs the command `line` on `phone`, with the operator's file `name` as its output.
     async fn save_output(&self, phone: &Phone, line: &str, name: &str) {
-        phone.run_line(format!("{line} --output {}", self.operator.get_path(name).display())).await;
+        let option = if line == "statement" { &self.operator.challenge_option } else { "" };
+        phone.run_line(format!("{line} {option} --output {}", self.operator.get_path(name).display())).await;
     }
 
     /// Settles `files`, and returns the exit status, the vendor's payout and the first ticket's leftover.
     async fn settle_files(&self, files: &str) -> (i32, String, String) {
-        let lists = "--tickets tickets.csv --vendors vendors.csv --ended-at 2020-01-01T00:00Z";
+        let lists = format!("--tickets tickets.csv --vendors vendors.csv {}", self.operator.challenge_option);
         _ = std::fs::remove_dir_all(self.operator.get_path("out"));
         let output = self
             .operator
@@ -192,6 +193,7 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
         staff[staff.len() - 1].run_line(format!("join {}", market.till.run_text(&["invite"]).await)).await;
     }
     market.till.wait_for_status(|status| status.voter_count == 4).await;
+    market.save_output(&market.till, "statement", "empty.json").await;
     let position = market.ada.run_line(format!("buy {} 12", market.code)).await["position"].take();
     market.save_output(&market.ada, &format!("receipt {position}"), "receipt.json").await;
     assert!(market.operator.run_text("verify receipt.json").await.contains("12.00 EUR"));
@@ -208,7 +210,7 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
     assert_eq!(get_remaining_value(&market.ada).await, 3500);
     market.save_output(&staff[2], "statement", "statement.json").await;
     market.save_output(&market.ada, "ticket evidence", "evidence").await;
-    for files in ["statement.json", "statement.json receipt.json evidence"] {
+    for files in ["empty.json statement.json", "empty.json statement.json receipt.json evidence"] {
         assert_eq!(market.settle_files(files).await, (0, "15.00".to_owned(), "35.00".to_owned()), "{files}");
     }
 }

@@ -44,8 +44,12 @@ impl Festival {
     }
 
     async fn save_statement(&self, name: &str) {
+        self.save_answer(&self.till, name, &self.operator.challenge_option).await;
+    }
+
+    async fn save_answer(&self, staff: &Phone, name: &str, options: &str) {
         let path = self.operator.get_path(&format!("statements/{name}.json"));
-        self.till.run_line(format!("statement --output {}", path.display())).await;
+        staff.run_line(format!("statement {options} --output {}", path.display())).await;
     }
 
     async fn close_stall(&self, name: &str) {
@@ -55,7 +59,7 @@ impl Festival {
 
     /// Settles an event that ended before every statement was saved.
     async fn run_settle(&self, options: &str) -> CommandOutput {
-        self.run_plain_settle(&format!("--ended-at 2020-01-01T00:00Z {options}")).await
+        self.run_plain_settle(&format!("{} {options}", self.operator.challenge_option)).await
     }
 
     async fn run_plain_settle(&self, options: &str) -> CommandOutput {
@@ -133,18 +137,31 @@ async fn reissue_waits_for_the_block_so_that_a_ticket_costs_at_most_its_value() 
 
 /// Bug 802.
 #[tokio::test]
-async fn reissue_refuses_yesterdays_closing_statement() {
+async fn reissue_refuses_a_closing_statement_without_the_block() {
     let festival = Festival::start().await;
-    festival.till.run_line("dissolve").await;
-    let client = festival.till.process.client();
-    client.set_clock_offset(-24 * 3_600_000).await.unwrap();
-    festival.save_statement("day1").await;
-    client.set_clock_offset(0).await.unwrap();
+    festival.close_stall("day1").await;
     festival.open_stall().await;
-    festival.serve_new_customer("Lost", &festival.ticket["ticket"], "60").await;
+    let lost = festival.serve_new_customer("Lost", &festival.ticket["ticket"], "60").await;
     assert!(get_error_message(festival.run_reissue("").await, "stale_statement").contains("STALE \"Bar\""));
     festival.close_stall("day2").await;
+    get_error_message(festival.run_reissue("").await, "stale_statement");
+    festival.till.run_line(format!("ticket block {}", festival.issue_block("").await)).await;
+    festival.save_statement("day2").await;
     assert_eq!(festival.run_reissue("").await.expect_json(0)["amount"], 4000);
+
+    festival.open_stall().await;
+    assert_eq!(lost.expect_rejection(festival.format_purchase("1").await).await, "ticket_blocked");
+}
+
+/// Bug 971.
+#[tokio::test]
+async fn export_by_a_fast_clock_does_not_make_the_leftovers_final() {
+    let festival = Festival::start().await;
+    festival.till.run_line("dissolve").await;
+    festival.till.process.client().set_clock_offset(24 * 3_600_000).await.unwrap();
+    festival.save_answer(&festival.till, "day1", "").await;
+    let report = festival.run_settle("--json").await.expect_json(3);
+    assert_eq!(report["are_leftovers_final"], false);
 }
 
 #[tokio::test]
@@ -166,16 +183,17 @@ async fn leftovers_are_provisional_until_each_vendor_has_exported_after_the_even
     festival.close_stall("day1").await;
     festival.open_stall().await;
     customer.run_line(festival.format_purchase("70").await).await;
-    let option = format!("--ended-at {}", jiff::Timestamp::now());
+    let option = festival.operator.create_challenge_option().await;
     assert!(festival.run_plain_settle("--output interim").await.expect_text(3).contains("PROVISIONAL"));
     assert_eq!(festival.operator.read_csv("interim/tickets.csv")[0]["leftover_state"], "provisional");
     assert!(festival.run_plain_settle(&option).await.expect_text(3).contains("STALE \"Bar\""));
 
-    festival.close_stall("day2").await;
+    festival.till.run_line("dissolve").await;
+    festival.save_answer(&festival.till, "day2", &option).await;
     let report = festival.run_plain_settle(&format!("{option} --json --output final")).await.expect_json(0);
     assert_eq!((get_totals(&report), &report["are_leftovers_final"]), ([8000, 0, 2000], &true.into()));
     assert_eq!(festival.operator.read_csv("final/tickets.csv")[0]["leftover_state"], "final");
-    assert!(festival.run_plain_settle("--ended-at 2027-07-18T23:00").await.stderr.contains("UTC offset"));
+    assert!(festival.run_plain_settle(&option[..option.len() - 1]).await.stderr.contains("truncated"));
 }
 
 /// Bug 804.
@@ -213,6 +231,7 @@ async fn lost_stall_without_a_file_is_accepted_once_for_all_later_commands() {
     let lost_id = festival.open_stall().await;
     festival.till.run_line("dissolve").await;
     festival.open_stall().await;
+    festival.till.run_line(format!("ticket block {}", festival.issue_block("--decisions other.csv").await)).await;
     festival.close_stall("day2").await;
     assert!(festival.run_settle("").await.expect_text(3).contains(&lost_id));
     let unknown_option = format!("--lost-stall {}", festival.operator.issuer);
@@ -237,5 +256,5 @@ async fn attribute_files_of_macos_are_skipped_and_a_statement_with_such_a_name_i
     festival.close_stall("._Bar").await;
     festival.operator.write_file("statements/._Tacos.json", b"\x00\x05\x16\x07\x00\x02\x00\x00Mac OS X        ");
     assert_eq!(get_totals(&festival.run_settle("--json").await.expect_json(0)), [1000, 0, 9000]);
-    assert_eq!(festival.run_reissue("").await.expect_json(0)["amount"], 9000);
+    assert_eq!(festival.run_reissue("--accept-stale").await.expect_json(0)["amount"], 9000);
 }

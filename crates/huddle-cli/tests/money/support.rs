@@ -39,6 +39,8 @@ impl Phone {
 pub struct Operator {
     directory: TempDir,
     pub issuer: String,
+    /// The option `--challenge`, for tests whose statements all follow the event.
+    pub challenge_option: String,
 }
 
 /// A group that accepts the operator's tickets.
@@ -50,9 +52,15 @@ pub struct Stall {
 
 impl Operator {
     pub async fn create() -> Self {
-        let mut operator = Self { directory: TempDir::new().unwrap(), issuer: String::new() };
+        let mut operator =
+            Self { directory: TempDir::new().unwrap(), issuer: String::new(), challenge_option: String::new() };
         operator.issuer = operator.run_text("issuer create-key issuer.key").await;
+        operator.challenge_option = operator.create_challenge_option().await;
         operator
+    }
+
+    pub async fn create_challenge_option(&self) -> String {
+        format!("--challenge {}", self.run_text("issuer challenge").await)
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -170,7 +170,12 @@ async fn vendor_continues_after_its_archived_stalls_with_their_blocks_and_taking
         sam.wait_for_selected_balance(3200 + 2500).await;
 
         sam.run_json(&["dissolve"]).await;
-        fixture.run_json("statement --data-dir Sam --output market/statements/new.json").await;
+        fixture
+            .run_json(&format!(
+                "statement --data-dir Sam --output market/statements/new.json --challenge {}",
+                crate::CHALLENGE
+            ))
+            .await;
         let settlement = fixture.settle_market().await;
         assert_eq!(["Tacos", "Beer"].map(|name| get_payout(&settlement, name)), [2500 + 3200 + 2500, 500]);
         let tickets = settlement["currencies"][0]["tickets"].as_array().unwrap();

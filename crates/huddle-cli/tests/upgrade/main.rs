@@ -19,6 +19,8 @@ const RELEASES: [&str; 4] = ["v2", "v3", "v4", "v4.1"];
 /// An unpacked fixture, and a radio for its nodes.
 struct Fixture(Network);
 
+const CHALLENGE: huddle_types::Challenge = huddle_types::Challenge([1; 10]);
+
 impl Fixture {
     async fn unpack(names: &[&str]) -> Self {
         let network = Network::start().await;
@@ -60,10 +62,8 @@ impl Fixture {
             .await;
         let issuer = self.read_text("market/issuer.txt");
         let lists = "--tickets market/tickets.csv --vendors market/vendors.csv --decisions decisions.csv";
-        self.settle_archives(&format!(
-            "settle market/statements --issuer {issuer} {lists} --ended-at 2020-01-01T00:00Z"
-        ))
-        .await
+        self.settle_archives(&format!("settle market/statements --issuer {issuer} {lists} --challenge {CHALLENGE}"))
+            .await
     }
 
     async fn settle_statements(&self) -> Value {
@@ -77,7 +77,9 @@ impl Fixture {
     async fn settle_archives(&self, line: &str) -> Value {
         let incomplete = self.run_command(&format!("{line} --json")).await.expect_json(3);
         let sources = incomplete["stale_sources"].as_array().unwrap().iter();
-        let options = Vec::from_iter(sources.map(|each| format!("--lost-stall {}", each["stall"].as_str().unwrap())));
+        let unanswered = sources.clone().filter_map(|each| each["unanswered_stalls"].as_array()).flatten();
+        let ids = sources.filter_map(|each| each.get("stall")).chain(unanswered);
+        let options = Vec::from_iter(ids.map(|id| format!("--lost-stall {}", id.as_str().unwrap())));
         let complete = self.run_json(&format!("{line} {}", options.join(" "))).await;
         assert_eq!(complete["currencies"], incomplete["currencies"]);
         complete

@@ -52,7 +52,6 @@ const tickets = await issueFromFile(
 const [adaTicket = "", boTicket = "", ...queueTickets] = tickets.codes;
 const vendors = await issueFromFile("vendor", ["name", "Tacos", "Coffee"], "--draw-limit=30");
 const fileOptions = ["--tickets", tickets.path, "--vendors", vendors.path];
-const endOptions = ["--ended-at", new Date().toISOString()];
 const transport = await startRadio();
 const [tacos, coffee, sam, ada] = [
   await openNewWallet("tacos", transport),
@@ -138,7 +137,15 @@ test("settlement pays each vendor its sales, and accuses nobody", async () => {
     await clickButton(staff, "Closing statement");
     paths.push(await downloadFile(staff, "Save the statement"));
   }
-  const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions, ...endOptions);
+  const challenge = (await runCommand("issuer", "challenge")).trim();
+  await selectTab(tacos, "More");
+  await clickButton(tacos, "Closing statement");
+  for (const till of [tacos, coffee]) {
+    await clickButton(till, "Answer the operator’s challenge");
+    await till.getByRole("textbox", { name: "Challenge" }).fill(challenge);
+    paths.push(await downloadFile(till, "Save the statement"));
+  }
+  const output = await runCommand("settle", ...paths, "--issuer", issuer, ...fileOptions, "--challenge", challenge);
   for (const line of [
     "Tacos 44.20",
     "Coffee 19.00",

@@ -5,7 +5,7 @@ import { formatCount, formatError, quoteMemo } from "../common/format.js";
 import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { createNotice, createRow, createSection, saveFile } from "./components.js";
 import { createExpenseRow, createPaymentRows } from "./debts.js";
-import { createAlert, loadDialog, openForm, runAction } from "./dialog.js";
+import { createAlert, createField, loadDialog, openForm, runAction } from "./dialog.js";
 import { openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
@@ -95,9 +95,26 @@ export function openStatementDialog(group) {
       (statement.missing_sale_count ?? 0) > 0 &&
         createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
       createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
+      group.isVendorStaff() && createButton("Answer the operator’s challenge", () => openChallengeForm(group)),
       ...(await createEarlierStatementControls(group)),
     ];
   });
+}
+
+/**
+ * @param {Group} group
+ * @returns {void}
+ */
+function openChallengeForm(group) {
+  const input = createElement("input", { required: "", autocapitalize: "none", spellcheck: "false" });
+  const hint = "The operator sends it after the event. It starts with “huddle-challenge:”.";
+  const submit = async () =>
+    saveStatement(
+      group.status.group_id,
+      await fetchJson("GET", `${group.path}/statement?challenge=${encodeURIComponent(input.value)}`),
+    );
+  const fields = [createField("Challenge", input, hint)];
+  openForm({ title: "Answer the challenge", fields, submitLabel: "Save the statement", submit });
 }
 
 /**

@@ -1,14 +1,35 @@
 //! Settlement and a replacement need a final statement of every stall that any file names, and one from each vendor.
 
-use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
+use huddle_ledger::{Attestation, Proof, attest_statement, mark_ticket_evidence, verify_proof_file};
 use huddle_settlement::{MissingEvidence, SourceId};
-use huddle_types::{GroupId, GroupVersion, TicketRevocation};
+use huddle_types::{Challenge, GroupId, GroupVersion, TicketRevocation};
 
 use super::*;
 
 fn create_vendor_terms() -> Terms {
     let tacos = issue_identity("Tacos");
     Terms { vendors: vec![Vendor { key: tacos.get_key(), name: tacos.name }], ..create_terms() }
+}
+
+const CHALLENGE: Challenge = Challenge([1; 10]);
+
+fn create_challenge_terms() -> Terms {
+    Terms { challenge: Some(CHALLENGE), ..create_vendor_terms() }
+}
+
+/// Returns the statement of the device `exporter`, which knows no other stall. Its clock is centuries ahead.
+fn export_answer(stall: &TestGroup, exporter: AccountId, attestation: Attestation) -> VerifiedStatement {
+    let vendor_key = issue_identity("Tacos").seed.to_secret_key();
+    let statement = stall.export_statement().sign(&derive_key(exporter)).sign_known_stalls(&[], 1 << 45, &vendor_key);
+    let file = attest_statement(&Proof::Statement(Box::new(statement)).to_json(), attestation, &vendor_key).unwrap();
+    match verify_proof_file(file.as_bytes(), None, &DirectVerifier).unwrap() {
+        Proof::Statement(statement) => *statement,
+        proof => panic!("expected a statement, got {proof}"),
+    }
+}
+
+fn attest_challenge(challenge: Challenge) -> Attestation {
+    Attestation { challenge: Some(challenge), ..Attestation::default() }
 }
 
 fn settle_files(files: &[&VerifiedStatement], terms: &Terms) -> Settlement {
@@ -135,7 +156,10 @@ fn open_statement_of_an_archives_staff_completes_a_settlement_only_as_a_lost_sta
     assert_eq!(list_stale_ids(&settlement), [SourceId::Stall(group)]);
     assert_eq!(compute_leftover(&[&file], &create_vendor_terms()), Ok((10, vec![SourceId::Stall(group)])));
     assert!(settle_files(&[&file], &Terms { lost_groups: [group].into(), ..create_vendor_terms() }).is_complete());
-    assert!(!settle_files(&[&file], &Terms { ended_at_ms: Some(0), ..create_vendor_terms() }).is_complete());
+    assert!(!settle_files(&[&file], &create_challenge_terms()).is_complete());
+    assert!(
+        settle_files(&[&file], &Terms { lost_groups: [group].into(), ..create_challenge_terms() }).are_leftovers_final
+    );
     assert!(!settle_files(&[&customer_file], &create_terms()).is_complete());
 }
 
@@ -217,11 +241,13 @@ fn open_stall_is_stale_for_a_replacement_until_it_shows_that_tickets_block() {
 
 #[test]
 fn old_closing_statement_is_stale_for_a_replacement_unless_it_shows_the_block() {
-    let terms = Terms { ended_at_ms: Some(1), ..create_vendor_terms() };
+    let terms = Terms { blocked_tickets: [issue_ticket(0, 50).ticket.key].into(), ..create_vendor_terms() };
     for (is_blocked, expected_ids) in [(false, vec![SourceId::Vendor(terms.vendors[0].key)]), (true, vec![])] {
         let mut stall = open_stall(0);
         block_ticket(&mut stall, if is_blocked { 0 } else { 1 });
         assert_eq!(compute_leftover(&[&close_group(&mut stall, FOUNDER)], &terms), Ok((50, expected_ids)));
+        let attestation = Attestation { blocked_tickets: terms.blocked_tickets.clone(), ..Attestation::default() };
+        assert_eq!(compute_leftover(&[&export_answer(&stall, FOUNDER, attestation)], &terms), Ok((50, vec![])));
     }
 }
 
@@ -244,19 +270,22 @@ fn open_group_that_the_operator_does_not_accept_is_not_stale() {
     assert!(settle_files(&[&outsider_file], &Terms::default()).is_complete());
 }
 
-/// Bug 803: the vendor exports its first stall at time 1000, and may then open a second.
+/// Bug 803: the vendor exports its first stall, and may then open a second.
 #[test]
 fn leftovers_are_final_only_if_each_vendor_exported_after_the_event() {
     let mut stall = open_stall(0);
     export_early_files(&mut stall);
     close_group(&mut stall, FOUNDER);
-    let file = export_vendor_statement(&stall, &[], 1000);
-    for (ended_at_ms, expected) in [(None, (true, false)), (Some(1001), (false, false)), (Some(1000), (true, true))] {
-        let settlement = settle_files(&[&file], &Terms { ended_at_ms, ..create_vendor_terms() });
-        assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), expected, "{ended_at_ms:?}");
+    let file = export_answer(&stall, FOUNDER, attest_challenge(CHALLENGE));
+    let later_challenge = Some(Challenge([2; 10]));
+    for (challenge, expected) in
+        [(None, (true, false)), (later_challenge, (false, false)), (Some(CHALLENGE), (true, true))]
+    {
+        let settlement = settle_files(&[&file], &Terms { challenge, ..create_vendor_terms() });
+        assert_eq!((settlement.is_complete(), settlement.are_leftovers_final), expected, "{challenge:?}");
     }
     let unlisted_vendor_terms =
-        Terms { ended_at_ms: Some(0), registered_groups: [*file.group()].into(), ..create_terms() };
+        Terms { challenge: Some(CHALLENGE), registered_groups: [*file.group()].into(), ..create_terms() };
     assert!(!settle_files(&[&file], &unlisted_vendor_terms).are_leftovers_final);
 }
 
@@ -270,14 +299,27 @@ fn stall_that_was_opened_after_the_last_export_leaves_the_leftovers_provisional(
     assert!(settle_files(&[&file], &terms).has_provisional_leftovers());
 }
 
-/// The till exports at the real time 1000, while its clock shows 3000. The event ends at 2000.
+/// Bug 971.
 #[test]
-#[should_panic(expected = "bug 971")]
 fn export_by_a_fast_clock_does_not_make_the_leftovers_final() {
     let mut stall = open_stall(0);
     close_group(&mut stall, FOUNDER);
-    let file = export_vendor_statement(&stall, &[], 3000);
-    spend_ticket(&mut open_stall(1), &issue_ticket(0, 50), FOUNDER);
-    let settlement = settle_files(&[&file], &Terms { ended_at_ms: Some(2000), ..create_vendor_terms() });
-    assert!(!settlement.are_leftovers_final, "bug 971: the till's own clock dates its statement");
+    let file = export_answer(&stall, FOUNDER, Attestation::default());
+    assert!(!settle_files(&[&file], &create_challenge_terms()).are_leftovers_final);
+}
+
+/// Bug 1400.
+#[test]
+fn answer_of_former_staff_does_not_replace_that_of_the_till() {
+    let mut stall = open_stall(0);
+    let (staff, group) = (stall.join_by_invite(), *stall.ledger.group());
+    close_group(&mut stall, FOUNDER);
+    let [till_file, staff_file] = [FOUNDER, staff].map(|id| export_answer(&stall, id, attest_challenge(CHALLENGE)));
+    let settlement = settle_files(&[&staff_file], &create_challenge_terms());
+    assert_eq!((settlement.are_leftovers_final, &settlement.stale_sources[0].unanswered_stalls), (false, &vec![group]));
+    assert!(settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final);
+
+    let lost_terms = Terms { lost_groups: [group].into(), ..create_challenge_terms() };
+    assert!(settle_files(&[&staff_file], &lost_terms).are_leftovers_final);
+    assert!(!settle_files(&[&export_answer(&stall, staff, Attestation::default())], &lost_terms).are_leftovers_final);
 }

@@ -15,13 +15,13 @@ use huddle_settlement::{
     read_statements, settle,
 };
 use huddle_types::{
-    BearerTicket, DirectVerifier, GroupId, PublicKey, TimestampMs, TopUp, VendorIdentity, parse_ticket_text,
+    BearerTicket, Challenge, DirectVerifier, GroupId, PublicKey, TopUp, VendorIdentity, parse_ticket_text,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 
 use self::decisions::{DecisionFile, DecisionsOption, LostStallOption};
-use self::staleness::{describe_lost_stall, describe_stale_source, format_age, parse_time};
+use self::staleness::{describe_lost_stall, describe_stale_source};
 use super::context::Context;
 use super::files::{check_absent, read_sheet, sync_parent_directory, write_file};
 use super::format::{format_account, format_table};
@@ -32,6 +32,8 @@ use super::ticket::get_proof_file_name;
 use super::verify::write_proof;
 
 const PROOF_DIRECTORY_NAME: &str = "proofs";
+const PROVISIONAL_NOTICE: &str = "The leftovers are PROVISIONAL: do not return them yet, because a stall that no file names may \
+    have drawn them. They are final once the exit status is 0 with --vendors and --challenge, or with --stalls if there is no vendor.";
 /// Longer lists are only in `payments.csv` and `payouts.csv`.
 const MAX_PRINTED_PAYMENTS: usize = 80;
 
@@ -39,7 +41,7 @@ const MAX_PRINTED_PAYMENTS: usize = 80;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  huddle settle kitty.json\n  \
     huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv \
-    --ended-at 2027-07-18T23:00+02:00 --output settlement\n\n\
+    --challenge huddle-challenge:... --output settlement\n\n\
     The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, \
     a ticket is unlisted, blocked for an unknown cause or reissued twice, or leftovers are provisional with --vendors; \
     everything else is still settled.")]
@@ -65,10 +67,10 @@ pub struct SettleCommand {
     /// that unused ones are paid back too; may be repeated
     #[arg(long, value_name = "FILE", requires = "issuer")]
     top_ups: Vec<PathBuf>,
-    /// When the event ended, such as 2027-07-18T23:00+02:00. Each vendor then needs a statement that it saved afterwards;
-    /// until then the leftovers are provisional, and the exit status is 3
-    #[arg(long = "ended-at", value_name = "TIME", value_parser = parse_time, requires = "vendors")]
-    ended_at_ms: Option<TimestampMs>,
+    /// The text from `huddle issuer challenge`, created after the event. Each device that opened a stall needs a statement
+    /// that signs it; until then the leftovers are provisional, and the exit status is 3
+    #[arg(long, value_name = "TEXT", requires = "vendors")]
+    challenge: Option<Challenge>,
     #[command(flatten)]
     lost: LostStallOption,
     #[command(flatten)]
@@ -130,7 +132,7 @@ impl SettleCommand {
             issuer: self.issuer,
             lost_groups: decisions.lost_stalls.into_iter().chain(self.lost.lost_stalls.iter().copied()).collect(),
             blocked_tickets: decisions.blocked_tickets,
-            ended_at_ms: self.ended_at_ms,
+            challenge: self.challenge,
             ..Terms::default()
         };
         if let Some(path) = &self.stalls {
@@ -249,7 +251,7 @@ impl Report {
         let unclosed_count = groups.iter().filter(|group| !group.is_closed).count();
         let mut sections = vec![format!("Settled groups: {}, of which NOT CLOSED: {unclosed_count}.", groups.len())];
         sections.extend(currencies.iter().map(|book| describe_totals(book, self.settlement.are_leftovers_final)));
-        sections.extend(describe_provisional_leftovers(&self.settlement));
+        sections.extend(self.settlement.has_provisional_leftovers().then(|| PROVISIONAL_NOTICE.to_owned()));
         sections.extend(describe_vendor_payouts(currencies));
         let is_unpaid = |group: &&GroupSettlement| {
             currencies.iter().all(|operator| operator.issuer != group.issuer)
@@ -285,23 +287,6 @@ impl Report {
         sections.extend(refusals.chain(reasons).chain(notices).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")
     }
-}
-
-fn describe_provisional_leftovers(settlement: &Settlement) -> Option<String> {
-    let oldest = settlement.vendor_statements.iter().min_by_key(|each| each.exported_at_ms).map(|each| {
-        format!(
-            " The oldest last statement is that of \"{}\", saved at {}.",
-            each.vendor.name,
-            format_age(each.exported_at_ms)
-        )
-    });
-    settlement.has_provisional_leftovers().then(|| {
-        format!(
-            "The leftovers are PROVISIONAL: do not return them yet, because a stall that no file names may have drawn them. \
-             They are final once the exit status is 0 with --vendors and --ended-at, or with --stalls if there is no vendor.{}",
-            oldest.unwrap_or_default()
-        )
-    })
 }
 
 fn describe_totals(settlement: &IssuerSettlement, are_leftovers_final: bool) -> String {
