@@ -28,6 +28,9 @@ pub struct Report {
     /// The verdicts and figures that follow from the history.
     #[serde(flatten)]
     pub findings: Findings,
+    /// If the scenario has neighbors, `latency_ms` of `[group]` under key 0 and of each `[[neighbor]]` under its number.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub latency_ms_by_kind: BTreeMap<usize, Distribution>,
     /// Whether, within `drain_s`, all transfers settled and all honest members that were present voted on one log.
     pub is_converged: bool,
     /// From the start of the run until all initial members vote.

@@ -130,7 +130,7 @@ impl SuiteOptions {
 
 /// Returns the device-seconds of `scenario`. On a busy channel each device processes about as many frames per second.
 fn estimate_cost(scenario: &Scenario) -> usize {
-    scenario.group.members * scenario.group.count * scenario.duration_s as usize
+    scenario.count_devices() * scenario.duration_s as usize
 }
 
 impl Row {

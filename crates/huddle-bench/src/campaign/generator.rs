@@ -47,6 +47,7 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
     let mut generator = Generator { rng, member_count, leave_count, faulty_count, dishonest_count, duration_s };
     let radio = generator.generate_radio();
     Scenario {
+        neighbors: Vec::new(),
         name: format!("campaign-{seed}"),
         seed,
         duration_s,

@@ -14,6 +14,7 @@ mod member;
 mod observation;
 mod submission;
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ pub(crate) use self::airtime::TotalsByKind;
 pub use self::group::Group;
 use self::group::IdCounters;
 pub(crate) use self::load::draw_zipf;
-use crate::analysis::Findings;
+use crate::analysis::{Distribution, Findings};
 use crate::backend::Backend;
 use crate::report::{EngineFigures, FrameKindFigures, RadioFigures, Report};
 use crate::scenario::Scenario;
@@ -119,11 +120,12 @@ impl<B: Backend> Driver<B> {
 
     /// Forms the scenario's groups through their ledgers, then starts their load, churn and faults.
     pub fn form_groups(&mut self) -> Result<()> {
-        let scenario = self.scenario.clone();
-        for _ in 0..scenario.group.count {
-            self.add_group(&scenario);
+        for kind in self.scenario.list_group_kinds() {
+            for _ in 0..kind.group.count {
+                self.add_group(&kind);
+            }
         }
-        let timeout = Duration::from_secs_f64(scenario.formation_timeout_s);
+        let timeout = Duration::from_secs_f64(self.scenario.formation_timeout_s);
         self.run_until(timeout, |driver| {
             driver.groups.iter().all(Group::is_formed) || driver.groups.iter().any(Group::has_crashed_member)
         })?;
@@ -179,6 +181,7 @@ impl<B: Backend> Driver<B> {
             name: self.scenario.name.clone(),
             seed: self.scenario.seed,
             findings: Findings::from_groups(&Vec::from_iter(self.groups.iter().map(Group::analysis))),
+            latency_ms_by_kind: self.summarize_latency_by_kind(),
             is_converged,
             formation_ms: self.load_start.0 as f64 / 1000.0,
             drain_ms,
@@ -196,6 +199,17 @@ impl<B: Backend> Driver<B> {
         };
         report.missed_limits = report.list_missed_limits(&self.scenario.limits);
         Ok(report)
+    }
+
+    fn summarize_latency_by_kind(&self) -> BTreeMap<usize, Distribution> {
+        if self.scenario.neighbors.is_empty() {
+            return BTreeMap::new();
+        }
+        let mut analyses = self.groups.iter().map(Group::analysis);
+        let summarize_kind = |kind: Scenario| {
+            Findings::from_groups(&Vec::from_iter(analyses.by_ref().take(kind.group.count))).latency_ms
+        };
+        self.scenario.list_group_kinds().into_iter().map(summarize_kind).enumerate().collect()
     }
 
     fn run_step(&mut self) -> Result<()> {

@@ -48,6 +48,9 @@ pub struct Scenario {
     /// The dishonest members of each group.
     #[serde(default)]
     pub byzantine: Vec<Byzantine>,
+    /// Groups of other kinds on the same channel.
+    #[serde(default, rename = "neighbor", skip_serializing_if = "Vec::is_empty")]
+    pub neighbors: Vec<Neighbor>,
     /// An adversary that delays frames. Only `sim` supports it.
     pub scheduler: Option<Scheduler>,
     /// Upper bounds on figures of the report, by dotted path.
@@ -68,6 +71,34 @@ impl Scenario {
         let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         Self::parse(&text, overrides).with_context(|| format!("invalid scenario {}", path.display()))
     }
+
+    /// Returns one scenario for each kind of group: this one, then one for each of [`Self::neighbors`].
+    pub fn list_group_kinds(&self) -> Vec<Self> {
+        let first = Self { neighbors: Vec::new(), ..self.clone() };
+        let without_faults = Self { faults: Vec::new(), byzantine: Vec::new(), ..first.clone() };
+        let neighbors = self.neighbors.iter().cloned();
+        let others =
+            neighbors.map(|Neighbor { group, load, churn }| Self { group, load, churn, ..without_faults.clone() });
+        std::iter::once(first).chain(others).collect()
+    }
+
+    /// Returns the number of initial members of all groups.
+    pub fn count_devices(&self) -> usize {
+        self.list_group_kinds().iter().map(|kind| kind.group.members * kind.group.count).sum()
+    }
+}
+
+/// A `[[neighbor]]` section: further groups with their own size, load and churn, and with no faults or attacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Neighbor {
+    /// The size and number of these groups.
+    pub group: Group,
+    /// The transfers of each.
+    pub load: Load,
+    /// Random joins, departures and sleeps in each.
+    #[serde(default)]
+    pub churn: Churn,
 }
 
 /// Parses the TOML `text` after applying `overrides`.

@@ -57,6 +57,9 @@ impl Scenario {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate().with_context(|| format!("invalid fault.{index}"))?;
         }
+        for (index, neighbor) in self.list_group_kinds().iter().skip(1).enumerate() {
+            neighbor.validate().with_context(|| format!("invalid neighbor.{index}"))?;
+        }
         self.byzantine.iter().try_for_each(|section| check_range("byzantine.at_s", section.at_s, SECONDS))
     }
 }

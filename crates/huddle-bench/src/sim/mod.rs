@@ -40,7 +40,7 @@ pub type DeliveryFilter = Box<dyn FnMut(&Delivery) -> Option<Duration> + Send>;
 
 /// Returns the most threads from which a simulation of `scenario` gains.
 pub fn count_useful_threads(scenario: &Scenario) -> usize {
-    scenario.group.members * scenario.group.count / NODES_PER_THREAD
+    scenario.count_devices() / NODES_PER_THREAD
 }
 
 /// Returns a driver for `scenario` on a single-threaded simulation.

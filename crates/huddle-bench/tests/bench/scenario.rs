@@ -5,7 +5,7 @@ use std::path::Path;
 use huddle_bench::scenario::Scenario;
 use huddle_types::Medium;
 
-use crate::parse_scenario;
+use crate::{parse_scenario, simulate_scenario};
 
 #[test]
 fn every_bundled_scenario_is_valid() {
@@ -40,6 +40,7 @@ fn errors_name_the_invalid_key() {
         ("fault=[{kind='kill',age_s=3}]", "age_s applies only to kind rollback_disk"),
         ("fault=[{kind='melt'}]", "unknown variant `melt`"),
         ("byzantine=[{count=5}]", "byzantine.count is 5"),
+        ("neighbor=[{group={members=0},load={}}]", "invalid neighbor.0: group.members is 0"),
         ("name.first=1", "cannot set name.first"),
         ("seed", "expected KEY=VALUE"),
     ];
@@ -47,4 +48,12 @@ fn errors_name_the_invalid_key() {
         let message = format!("{:#}", parse_scenario(&[assignment]).unwrap_err());
         assert!(message.contains(expected), "{assignment}: {message}");
     }
+}
+
+#[test]
+fn neighbors_have_their_own_load_and_latency() {
+    let report = simulate_scenario(&["neighbor=[{group={count=2,members=3},load={transfers_per_s=2}}]"]);
+    let counts = Vec::from_iter(report.latency_ms_by_kind.values().map(|latency_ms| latency_ms.count));
+    assert!(matches!(counts[..], [150..=250, 20..=60]), "{counts:?}");
+    assert_eq!(counts[0] + counts[1], report.findings.latency_ms.count);
 }
