@@ -60,6 +60,8 @@ pub(crate) enum State {
     Manual,
     /// Staff have served it.
     Accepted,
+    /// Like [`Self::Manual`], for a sale that was stored in time. The process stopped before it had recorded the display.
+    Interrupted,
 }
 
 /// An applied purchase that clients do not see yet.
@@ -240,7 +242,12 @@ impl LateSales {
         for sale in self.unshown_sales.iter().filter(is_late) {
             let is_seller = sale.is_own_price.unwrap_or(role.is_sole_till);
             let is_automatic = is_seller && sale.was_current && !role.is_restored;
-            let state = if is_automatic { State::Undisplayed } else { State::Manual };
+            let state = match is_automatic {
+                true => State::Undisplayed,
+                // The commit that stored such a sale has given it a state if it was late then.
+                false if sale.is_from_earlier_run => State::Interrupted,
+                false => State::Manual,
+            };
             store.put_row(&LATE_SALES, &sale.position, self.states.entry(sale.position).or_insert(state));
         }
         Ok(())
@@ -279,7 +286,7 @@ impl LateSales {
     /// Leaves every late sale to the staff, because another store may hold an acceptance, or this device can submit nothing more.
     pub fn cancel_refunds(&mut self, store: &mut Store) {
         for position in Vec::from_iter(self.iter_unaccepted_positions()) {
-            if self.get_state(position) != Some(State::Manual) {
+            if !matches!(self.get_state(position), Some(State::Manual | State::Interrupted)) {
                 self.set_state(store, position, State::Manual);
             }
         }

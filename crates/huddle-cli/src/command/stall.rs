@@ -103,6 +103,7 @@ async fn show_late_sales(context: &Context) -> Result<()> {
             Some(late) if late.is_refund_submitted => "refund pending".to_owned(),
             Some(LateSaleView { refund_at_ms: Some(time_ms), .. }) => format!("refund at {}", format_time(time_ms)),
             Some(late) if late.is_refund_automatic => "refund in 5 minutes".to_owned(),
+            Some(late) if late.is_interrupted => "paid in time before a restart: accept it if it was served".to_owned(),
             _ => "ask the other staff, then accept or refund it".to_owned(),
         };
         [

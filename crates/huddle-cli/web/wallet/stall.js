@@ -72,11 +72,14 @@ function createLateSaleNotice(group, sale, isCovered = false) {
     createButton("Accept and serve", acceptSale),
     group.isOpen() && group.isHost() && createButton("Refund now", () => openRefundForm(group, sale)),
   );
+  const cause = late?.is_interrupted
+    ? "was paid in time, just before this device stopped. Check whether it was served."
+    : `arrived after its deadline, so the customer may have left or paid in another way. ${nextStep}`;
   return createNotice({
     tone: "rejected",
     icon: "warning",
-    title: "Late, do not serve",
-    text: `${order} arrived after its deadline, so the customer may have left or paid in another way. ${nextStep}`,
+    title: late?.is_interrupted ? "Check before serving" : "Late, do not serve",
+    text: `${order} ${cause}`,
     action: !late?.is_refund_submitted && buttons,
   });
 }

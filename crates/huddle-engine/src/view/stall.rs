@@ -46,8 +46,8 @@ pub struct PriceCodeView {
     pub reference: String,
 }
 
-/// A sale that this staff device first stored after its deadline. The customer may have left or paid in another way, so
-/// do not serve it unless it is accepted.
+/// A sale that this staff device is not known to have shown before its deadline. The customer may have left or paid in another
+/// way, so do not serve it unless it is accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
@@ -60,6 +60,10 @@ pub struct LateSaleView {
     pub refund_at_ms: Option<u64>,
     /// Whether this device has submitted that refund, so that the sale can no longer be accepted.
     pub is_refund_submitted: bool,
+    /// Whether the sale arrived in time, but this device stopped as it showed it and restarted after the deadline. Staff may
+    /// have seen and served it.
+    #[serde(default)]
+    pub is_interrupted: bool,
 }
 
 /// What to show before the user accepts an invite or pays a stall.

@@ -218,6 +218,29 @@ fn staff_device_without_a_vote_that_crashes_after_showing_a_sale_judges_it_by_th
     }
 }
 
+/// Bug 1320: a sale that was stored in time read like one that arrived after its deadline.
+#[test]
+fn sale_whose_display_a_crash_interrupts_is_marked_as_such_only_if_it_was_stored_in_time() {
+    for is_timely in [true, false] {
+        let mut stall = Stall::open_idle(4);
+        let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
+        disks.iter().for_each(|disk| disk.set_full(!is_timely));
+        stall.sign_lunch(Some(0));
+        stall.network.run_for(Duration::from_secs(if is_timely { 0 } else { 90 }));
+        disks.iter().for_each(|disk| disk.set_full(false));
+        while stall.find_lunch(0).is_none() {
+            stall.network.run_for(Duration::from_millis(5));
+        }
+        assert_eq!(stall.find_lunch(0).unwrap().late_sale.is_none(), is_timely);
+        let disk = stall.network.devices[0].disk.create_copy();
+        stall.network.now += Duration::from_secs(90);
+        stall.restart_till(disk, 0);
+        stall.network.run_for(Duration::from_secs(10));
+        assert_eq!(stall.get_late_lunch(0).is_interrupted, is_timely);
+        assert_eq!(stall.is_refunded_after_delay(), !is_timely);
+    }
+}
+
 #[test]
 fn timely_sales_stay_timely_on_skewed_clocks_and_across_restarts() {
     for skews_ms in [&[0, 0][..], &[TWO_HOURS_MS, -TWO_HOURS_MS, 0, 2 * TWO_HOURS_MS, 0]] {
