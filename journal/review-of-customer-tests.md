@@ -58,3 +58,26 @@ and only a rollback or a new store draws another. The bug is narrowed to odds of
 | Purchase id, 8 bytes | A customer finds a collision in 2^32 hashes, but the second request's receipt verifies as "NOT PAID". Another party needs a second preimage. An accident has odds below 1 in 10^8 per full stall. |
 | Source fingerprint, 12 bytes | A second preimage among 500,000 sources takes 2^77 hashes. **That needs the issuer to choose a top-up's series at random, as `issuer top-up` does.** With a predictable series, a collision takes about 2^48 keys, and settlement would credit the top-up to both. |
 | Salt of a sealed result, 8 bytes | It is not unpredictable while a stall is idle. A customer with a closed ticket can then search for a request whose sealed `never_ordered` also opens for another, pay with that one, and charge it back. That takes about 2^52 hashes before the stall's next sale, for one purchase. A random salt in each share would exclude it. |
+
+## Second review
+
+By the wallet tester, a model that wrote none of these changes. Verdicts come from reading unless a row names a run; no mutation was run.
+
+| Test change | Verdict |
+| --- | --- |
+| Mark of bug 1173 | **Weaker.** The convergence check still runs, but any growth of the store now passes, also an unbounded one. It needs a bound that holds, such as 110 against 310 sleeps. |
+| Mark of bug 1174 | As strict on seeds 0 and 1, because the expected message names seed 2. That seed no longer tests a renewal, and its probable cause is the test's. |
+| Mark of bug 1175 | As strict on seeds 2 and 3. **Seed 1 has no latency bound now.** |
+| Mark of bug 1176 | **Weaker.** A violation still fails, but a complete collapse passes, and the test exists to detect that. |
+| Removed marks of bugs 120 and 426 | Stricter. Neither is a fix, and each bug keeps another expected failure. A redrawn run may fail them again. |
+| Test of bug 229 | Right, and stricter about the outcome: the request must lapse. The late mark that it checked before is covered by `staff::outages`, but only at tills 0 and 1, which keep hearing each other. |
+
+| Fix | Verdict |
+| --- | --- |
+| 229, `awaits_quorum` | Right. It applies to a sale request the rule that members' purchases had. |
+| `LateSales::handle_items` | Right: a till that holds only the request can be the one that shows the sale late. Its commit adds no test of it. A till that holds a request and is then away past the deadline also marks a sale that the others served in time. Only a seller that was current refunds, so that costs a false warning. |
+| 317 | Right within the stated odds: the tag is selected before the store can own an id, and `owns_voter_id` requires it. It broke the assumption that ids are consecutive in `evidence/branches.rs` (bug 1176). |
+| 972 | Right for the recorded cause. **It has no directed test.** Two tips per voter also halve the margin of `MAX_TAG_COUNT`: with 80 voters, two checkpoints before the announcements end can give 320 tips, and the highest voter ids are cut off. |
+| 1160 | Right. All but `f` voters include one of the `f + 1` that vouched for the reading, so the citing event is newer than it. The rule is limited to version 5, and its test has both outcomes. |
+| 1180 | Right. On real processes, both orders of the codes after no loss, `delete`, a restore and a wipe, with the same and another amount, gave one sale in 16 of 16 cases. Its test covers two of them. |
+| 1181 | Right. On real processes, pending refunds of 3.00, 5.00 and 2.00 of a payment of 7.00 counted as 5.00 without a quorum, in a continuation, and after the revival. The payer does not see them until the continuation, which is a documented limit. |
