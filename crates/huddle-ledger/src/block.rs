@@ -166,6 +166,7 @@ impl Ledger {
         self.state.recent_checkpoints.push_back(self.compute_checkpoint_fingerprint(checkpoint));
         self.completed = Some(certificate.clone());
         self.roster = checkpoint.get_next_roster();
+        self.state.v5_extension.has_removed_voter |= self.genesis.is_v5() && !checkpoint.change.removed.is_empty();
         let epoch = self.roster.epoch;
         for voter in &checkpoint.roster.voters {
             if let Some(&reason) = checkpoint.change.removed.get(&voter.id) {

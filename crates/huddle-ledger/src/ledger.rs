@@ -110,6 +110,15 @@ impl Ledger {
         self.state.planner.next_voter_id
     }
 
+    /// Returns whether a voter id of an earlier roster is no longer in the roster.
+    pub fn has_removed_voter(&self) -> bool {
+        match self.genesis.is_v5() {
+            true => self.state.v5_extension.has_removed_voter,
+            // Older groups assign consecutive ids.
+            false => self.roster.voters.len() < self.next_voter_id().0 as usize,
+        }
+    }
+
     /// The argument of the last [`Self::finish_block`], or the default at genesis.
     pub fn ordering(&self) -> &OrderingState {
         &self.state.ordering

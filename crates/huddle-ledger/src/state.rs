@@ -95,6 +95,8 @@ pub(crate) struct StateExtensionV5 {
     /// The tag of the voter id that each waiting account asked for last.
     pub voter_tags: BTreeMap<AccountId, u16>,
     pub leading_events: crate::clock::LeadingEvents,
+    /// Whether a certified checkpoint has removed a voter id.
+    pub has_removed_voter: bool,
 }
 
 impl State {

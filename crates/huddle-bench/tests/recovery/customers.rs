@@ -99,7 +99,6 @@ fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1175: the p99 is 2000 ms or more on seeds [1]")]
 fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
     let mut slow_seeds = Vec::new();
     for seed in 1..=3 {

@@ -115,7 +115,6 @@ fn ordering_resumes_after_frames_were_seconds_late() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1173")]
 fn state_does_not_grow_with_the_number_of_epochs() {
     let mut group = TestGroup::form(7, 0.0, 1);
     let mut measure_after_cycles = |cycle_count: u32| {

@@ -294,7 +294,6 @@ fn a_node_that_was_expelled_while_away_resolves_its_submissions_and_has_nothing_
 }
 
 #[test]
-#[should_panic(expected = "bug 1174: no renewal on seeds [2]")]
 fn customers_follow_a_renewal_of_the_staff_and_its_statement_verifies() {
     let mut unrenewed_seeds = Vec::new();
     for seed in 0..3 {

@@ -100,10 +100,13 @@ fn small_frames_get_coded_repair() {
 #[test]
 #[should_panic(expected = "no convergence")] // "bug 1176"
 fn joiners_do_not_collapse_a_slow_shared_channel() {
-    run_converging(
-        "group.members = 12\nload.transfers_per_s = 30\nradio = {medium = 'shared_unicast', bitrate_bps = 250000}\n\
-         fault = [{at_s = 1, kind = 'join', count = 4}]",
-    );
+    for seed in 1..=16 {
+        run_converging(&format!(
+            "seed = {seed}\ngroup.members = 12\nload.transfers_per_s = 30\n\
+             radio = {{medium = 'shared_unicast', bitrate_bps = 250000}}\n\
+             fault = [{{at_s = 1, kind = 'join', count = 4}}]"
+        ));
+    }
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Joining, roster changes, suspension, expulsion and dissolution.
 
 use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, issue_ticket};
-use huddle_types::{AccountId, Genesis, GroupVersion, Item, Join, Operation, RecordBody, Rejection, RemovalReason};
+use huddle_types::{
+    AccountId, Genesis, GroupVersion, Item, Join, Operation, RecordBody, Rejection, RemovalReason, VoterId,
+};
 
 use crate::support::{
     ALICE, BOB, CAROL, assert_every_snapshot_resumes, create_fork_proof, create_funded_group, list_balances,
@@ -77,6 +79,26 @@ fn ticket_gives_a_vote_only_if_the_genesis_record_or_a_host_says_so() {
         group.run_until_idle();
         let expected = can_ticket_holders_vote || is_appointed;
         assert_eq!((is_resumed, group.ledger.get_membership(holder).voter.is_some()), (expected, expected));
+    }
+}
+
+#[test]
+fn only_a_removal_sets_has_removed_voter() {
+    for version in [GroupVersion::V4, GroupVersion::V5] {
+        let mut group = TestGroup::with_voters(Genesis { version, ..create_genesis(0) }, 5);
+        let account = group.join_by_invite();
+        group.submit_operation(account, group.ledger.prepare_resume(VoterId::write_tag([0; 8], 100))).unwrap();
+        group.run_until_idle();
+        assert_eq!(group.ledger.roster().voters.len(), 6);
+        assert_eq!(group.ledger.next_voter_id() > VoterId(6), version == GroupVersion::V5);
+        assert!(!group.ledger.has_removed_voter());
+
+        group.silent.insert(account);
+        run_blocks(&mut group, 5);
+        group.run_until_idle();
+        assert_eq!(list_removals(&group), [(account, RemovalReason::Silent)]);
+        assert!(group.ledger.has_removed_voter());
+        assert_every_snapshot_resumes(&group);
     }
 }
 

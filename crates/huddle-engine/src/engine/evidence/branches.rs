@@ -92,7 +92,7 @@ impl Engine {
             return self.halt_for_conflict();
         }
         let height = self.store.get_certified_state().map_or(0, |certified| certified.certificate.checkpoint.height);
-        let has_removed_voter = self.ledger.roster().voters.len() < self.ledger.next_voter_id().0 as usize;
+        let has_removed_voter = self.ledger.has_removed_voter();
         let mut is_due = std::mem::replace(&mut self.evidence.branches.announced_height, height) != height
             && self.get_announcer_height().is_some();
         // The other branch's events can stall this one, which then certifies no further checkpoint.
