@@ -1,7 +1,8 @@
 //! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
 
 use huddle_types::{
-    Epoch, ExchangeKey, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint, TicketRevocation,
+    Epoch, ExchangeKey, PublicKey, PurchaseId, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint,
+    TicketRevocation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +127,10 @@ pub enum Subject {
     Sale(SaleId),
     /// The status of a ticket or top-up.
     Source(SourceFingerprint),
+    /// The result of a purchase's first request, which any device of the customer's key may have signed.
+    Purchase(PurchaseId),
+    /// Whether the customer's key has joined the stall as a member.
+    Account(PublicKey),
 }
 
 /// A voter's sign of life.

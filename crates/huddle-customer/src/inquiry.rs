@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::{
-    GroupId, Instant, PaymentSource, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult, SourceFingerprint,
-    SourceStatus, StallCode,
+    GroupId, Instant, PaymentSource, PublicKey, PurchaseId, ResultShare, ResultSubject, SaleId, SaleReceipt,
+    SaleRequest, SaleResult, SourceFingerprint, StallCode,
 };
 
 use crate::frame::{Subject, VoterSet};
@@ -16,6 +16,8 @@ const MAX_UNVERIFIED_COUNT: usize = 8;
 pub(crate) enum Question {
     Sale(SaleId, SaleRequest),
     Source(SourceFingerprint, PaymentSource),
+    Purchase(PurchaseId),
+    Account(PublicKey),
 }
 
 impl Question {
@@ -27,6 +29,8 @@ impl Question {
         match *self {
             Self::Sale(id, _) => Subject::Sale(id),
             Self::Source(fingerprint, _) => Subject::Source(fingerprint),
+            Self::Purchase(id) => Subject::Purchase(id),
+            Self::Account(key) => Subject::Account(key),
         }
     }
 
@@ -38,12 +42,16 @@ impl Question {
         match self {
             Self::Sale(id, _) => share.find_answer(id).is_some(),
             Self::Source(fingerprint, _) => share.find_answer(fingerprint).is_some(),
+            Self::Purchase(id) => share.find_answer(id).is_some(),
+            Self::Account(key) => share.find_answer(key).is_some(),
         }
     }
 }
 
 pub(crate) struct Inquiry {
     pub question: Question,
+    /// Whether the device has a result of the request, and asks only for its refunds.
+    pub has_result: bool,
     /// Whether the stall may lack the request, so that a poll would only cost time.
     pub should_send_request: bool,
     /// When it was due, if it is a request that has just been signed.
@@ -65,6 +73,7 @@ impl Inquiry {
         let (shares, unverified_shares) = Default::default();
         Self {
             question,
+            has_result: false,
             should_send_request,
             submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
@@ -84,7 +93,7 @@ impl Inquiry {
     pub fn may_lack_record(&self) -> bool {
         let mut shares = self.shares.values().chain(&self.unverified_shares);
         matches!(&self.question, Question::Sale(id, _)
-            if shares.any(|share| matches!(share.find_answer(id), Some(SaleResult::NeverOrdered | SaleResult::Repeated { .. }))))
+            if shares.any(|share| matches!(share.find_answer(id), Some(SaleResult::NeverOrdered | SaleResult::SourceClosed | SaleResult::Repeated { .. }))))
     }
 
     /// Returns the voters that need not answer again. If a quorum has answered and disagrees, that is none.
@@ -114,6 +123,12 @@ impl Inquiry {
         }
     }
 
+    /// Returns the answer about `subject` that `quorum` voters have given.
+    fn find_agreed_answer<S: ResultSubject<Answer: Copy + Eq>>(&self, subject: &S, quorum: usize) -> Option<S::Answer> {
+        let answers = Vec::from_iter(self.shares.values().filter_map(|share| share.find_answer(subject)));
+        answers.iter().copied().find(|answer| answers.iter().filter(|&each| each == answer).count() >= quorum)
+    }
+
     /// Returns the answer, once a quorum of `roster` has confirmed one.
     pub fn find_output(&self, code: &StallCode, roster: &TrustedRoster) -> Option<Output> {
         let quorum = roster.get_voters().get_quorum();
@@ -133,11 +148,13 @@ impl Inquiry {
                 Some(Output::Answered { id: *id, result, receipt: Box::new(receipt) })
             }
             Question::Source(fingerprint, source) => {
-                let statuses: Vec<SourceStatus> =
-                    self.shares.values().filter_map(|share| share.find_answer(fingerprint)).collect();
-                let is_confirmed =
-                    |status: &&SourceStatus| statuses.iter().filter(|each| each == status).count() >= quorum;
-                Some(Output::SourceStatus { source: *source, status: *statuses.iter().find(is_confirmed)? })
+                Some(Output::SourceStatus { source: *source, status: self.find_agreed_answer(fingerprint, quorum)? })
+            }
+            Question::Account(key) => {
+                Some(Output::AccountStatus { has_account: self.find_agreed_answer(key, quorum)? })
+            }
+            Question::Purchase(id) => {
+                Some(Output::PurchaseStatus { id: *id, result: self.find_agreed_answer(id, quorum)? })
             }
         }
     }

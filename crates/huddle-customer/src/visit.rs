@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
-    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, ResultShare, SaleId, SaleReceipt, SaleRequest,
-    SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
+    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
+    SaleReceipt, SaleRequest, SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
@@ -87,7 +87,7 @@ pub enum Output {
     Answered {
         /// The request's id.
         id: SaleId,
-        /// Its result. After [`Visit::resume_request`], the refunded amount can be below one that was stored earlier.
+        /// Its result. After [`Visit::query_refunds`], the refunded amount can be below one that was stored earlier.
         result: SaleResult,
         /// The proof, which the caller [endorses](SaleReceipt::endorse).
         receipt: Box<SaleReceipt>,
@@ -98,6 +98,18 @@ pub enum Output {
         source: PaymentSource,
         /// What the stall has recorded of it.
         status: SourceStatus,
+    },
+    /// The answer to [`Visit::query_purchase`].
+    PurchaseStatus {
+        /// The purchase's id.
+        id: PurchaseId,
+        /// The result of its first request, if one has a record so far.
+        result: Option<SaleResult>,
+    },
+    /// The answer to [`Visit::query_account`].
+    AccountStatus {
+        /// Whether the key has or had an account.
+        has_account: bool,
     },
 }
 
@@ -208,10 +220,14 @@ impl Visit {
         self.add_inquiry(now, Question::from_request(&self.group, request), true);
     }
 
-    /// Asks for the result of a stored `request`, and sends it if the stall has none. For one that is already applied, the
-    /// answer shows its refunds.
+    /// Asks for the result of a stored `request`, and sends it if the stall has none.
     pub fn resume_request(&mut self, now: Instant, request: SaleRequest) {
         self.add_inquiry(now, Question::from_request(&self.group, request), false);
+    }
+
+    /// Asks for the refunds of the applied `request`. Its deadline does not prolong the retries.
+    pub fn query_refunds(&mut self, now: Instant, request: SaleRequest) {
+        self.add_inquiry(now, Question::from_request(&self.group, request), false).has_result = true;
     }
 
     /// Asks what the stall has recorded of `source`. If `net_drawn` is below the device's own sum, a sale was refunded.
@@ -219,12 +235,22 @@ impl Visit {
         self.add_inquiry(now, Question::Source(source.compute_fingerprint(&self.group), source), false);
     }
 
-    fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) {
+    /// Asks whether any device of the customer's key has a result for the purchase `id`.
+    pub fn query_purchase(&mut self, now: Instant, id: PurchaseId) {
+        self.add_inquiry(now, Question::Purchase(id), false);
+    }
+
+    /// Asks whether the customer's `key` has joined the stall, and so may have paid it as a member.
+    pub fn query_account(&mut self, now: Instant, key: PublicKey) {
+        self.add_inquiry(now, Question::Account(key), false);
+    }
+
+    fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) -> &mut Inquiry {
         self.active_at = now;
         if self.inquiries.is_empty() {
             self.answered_at = now;
         }
-        self.inquiries.entry(question.get_subject()).or_insert(Inquiry::new(now, question, should_send_request));
+        self.inquiries.entry(question.get_subject()).or_insert(Inquiry::new(now, question, should_send_request))
     }
 
     /// Retries everything at once and without backoff, because the user has scanned the code again or the device has woken.
@@ -456,7 +482,7 @@ impl Visit {
         let (request, attempt_count) = (inquiry.question.get_request(), inquiry.attempt_count.saturating_add(1));
         let remaining_s =
             request.zip(clock_s).and_then(|(request, clock_s)| request.terms.deadline_s.checked_sub(clock_s));
-        let is_stopped = remaining_s.is_none() && now - self.active_at >= SILENCE_TIMEOUT;
+        let is_stopped = (remaining_s.is_none() || inquiry.has_result) && now - self.active_at >= SILENCE_TIMEOUT;
         let part = match request {
             // A voter needs the terms for this result. Without a quorum in range, none may carry the request before it lapses.
             Some(request) if inquiry.may_lack_record() => {

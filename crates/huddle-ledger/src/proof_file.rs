@@ -204,6 +204,7 @@ fn describe_sale_receipt(verified: &VerifiedSaleReceipt) -> String {
             format!("NOT PAID, because it repeats the purchase at position {position}")
         }
         SaleResult::NeverOrdered => "NOT PAID, because the stall will never order it".to_owned(),
+        SaleResult::SourceClosed => "NOT PAID, because the stall has closed one of its tickets or top-ups".to_owned(),
     };
     format!("{}, {result}", describe_purchase(genesis, &request.terms))
 }

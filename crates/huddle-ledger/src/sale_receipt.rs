@@ -29,7 +29,7 @@ pub struct VerifiedSaleReceipt {
 fn get_own_position(result: &SaleResult) -> Option<Position> {
     match *result {
         SaleResult::Applied { position, .. } | SaleResult::Rejected { position, .. } => Some(position),
-        SaleResult::Repeated { .. } | SaleResult::NeverOrdered => None,
+        SaleResult::Repeated { .. } | SaleResult::NeverOrdered | SaleResult::SourceClosed => None,
     }
 }
 

@@ -159,10 +159,13 @@ impl SalesIndex {
         self.find_request(&terms.compute_sale_id(group)).or_else(|| {
             let sources =
                 terms.draws.iter().filter_map(|draw| self.sources.get(&draw.source.compute_fingerprint(group)));
-            let closed_at = sources.filter_map(|each| each.closed_at).min().or(is_dissolved.then_some(Position::MAX))?;
+            let (closed_at, result) = match sources.filter_map(|each| each.closed_at).min() {
+                Some(closed_at) => (closed_at, SaleResult::SourceClosed),
+                None => is_dissolved.then_some((Position::MAX, SaleResult::NeverOrdered))?,
+            };
             let first =
                 self.find_first_sale(&terms.compute_purchase_id(group)).filter(|sale| sale.position <= closed_at);
-            Some(first.map_or(SaleResult::NeverOrdered, describe_repetition))
+            Some(first.map_or(result, describe_repetition))
         })
     }
 

@@ -81,7 +81,7 @@ impl Order {
         }
         let memo = reference.parse().map_err(|error| build_argument_error("reference", error))?;
         let name = Name::parse_typed(name).map_err(|error| build_argument_error("name", error))?;
-        Ok(Self { request, amount, memo, name, ticket, timeout_s, is_independent })
+        Ok(Self { request, amount, memo, name, ticket, timeout_s, is_independent, may_be_foreign: false })
     }
 }
 
@@ -221,9 +221,10 @@ impl Customer {
         })
     }
 
-    /// If the funds do not cover the new purchase `id` but a refund may, asks the stall for its refunds and returns true.
-    /// [`VisitReader::get_balance`] shows when that has ended or timed out.
-    pub fn refresh_for_shortfall(
+    /// Asks the stall and returns true if the purchase `id` would otherwise be refused or shown as withdrawn, although a refund
+    /// may cover it or another device of the key may have paid it. [`VisitReader::get_balance`] shows when that has ended or
+    /// timed out.
+    pub fn refresh_before_purchase(
         &self,
         context: &Context,
         code: &StallCode,
@@ -231,16 +232,27 @@ impl Customer {
         order: &Order,
     ) -> Result<bool> {
         let group_id = code.genesis.compute_group_id();
-        if VisitReader::check_repetition(context, group_id, id, &order.request)?
-            || !matches!(check_funds(context, code, group_id, order, false), Ok(false))
-        {
-            return Ok(false);
-        }
+        let stored = context.store.lock_tables().customer.get_purchases(group_id).by_id.get(id).cloned();
+        let record = if VisitReader::check_repetition(context, group_id, id, &order.request)? {
+            match stored.filter(|record| order.may_be_foreign && record.depends_on_other_device()) {
+                None => return Ok(false),
+                record => record,
+            }
+        } else {
+            match check_funds(context, code, group_id, order, false) {
+                Ok(true) => return Ok(false),
+                _ if order.may_be_foreign => {
+                    Some(PurchaseRecord::new(id.clone(), 0, order.clone(), context.read_wall_clock()))
+                }
+                Ok(false) => None,
+                Err(_) => return Ok(false),
+            }
+        };
         self.update_stall(context, group_id, |state, now| {
             record_code(state, context, group_id, code);
             state.refresh_deadlines.insert(now + REFRESH_TIMEOUT);
             context.environment.schedule_deadline(now + REFRESH_TIMEOUT);
-            refresh_stall(state, context, group_id, now)
+            refresh_stall(state, context, group_id, now, Vec::from_iter(record))
         })?;
         Ok(true)
     }
@@ -289,13 +301,7 @@ impl Customer {
                 exchange.restart_retries(now);
             }
             exchange.send_hello(context, now);
-            records.push(PurchaseRecord {
-                id: id.clone(),
-                sequence,
-                order,
-                submitted_ms,
-                progress: Progress::Unsigned,
-            });
+            records.push(PurchaseRecord::new(id.clone(), sequence, order, submitted_ms));
             commit_submission(context, records.into_iter().map(|record| Row::Purchase(group_id, Box::new(record))))
         })
     }
@@ -310,13 +316,18 @@ impl Customer {
                     TopUpRecord { id: id.clone(), top_up: top_up.clone(), is_confirmed: false, foreign_use: None };
                 commit_submission(context, [Row::TopUp(Box::new(record))])?;
             }
-            refresh_stall(state, context, group_id, now)
+            refresh_stall(state, context, group_id, now, Vec::new())
         })
     }
 
-    /// Asks the stall `group_id` for its refunds and for the results that are missing.
+    /// Asks the stall `group_id` for its refunds and for the results that are missing, including those of other devices.
     pub fn refresh_stall(&self, context: &Context, group_id: GroupId) -> Result<()> {
-        self.update_stall(context, group_id, |state, now| refresh_stall(state, context, group_id, now))
+        let tables = context.store.lock_tables();
+        let records = tables.customer.get_purchases(group_id).by_id.values();
+        let mut records = Vec::from_iter(records.filter(|record| record.depends_on_other_device()).cloned());
+        drop(tables);
+        records.sort_by_key(|record| record.sequence);
+        self.update_stall(context, group_id, |state, now| refresh_stall(state, context, group_id, now, records))
     }
 
     /// Withdraws the unsigned purchases at `group_id`, and gives the visit `visit_state`. Signed ones still get their results.
@@ -360,9 +371,17 @@ impl Customer {
     }
 }
 
-fn refresh_stall(state: &mut State, context: &Context, group_id: GroupId, now: Instant) -> Result<()> {
+/// Asks for the refunds, and for other devices' results of `records`.
+fn refresh_stall(
+    state: &mut State,
+    context: &Context,
+    group_id: GroupId,
+    now: Instant,
+    records: Vec<PurchaseRecord>,
+) -> Result<()> {
     let exchange = state.get_exchange(context, group_id, now)?;
     exchange.start_refresh(now, context.store.lock_tables().customer.get_purchases(group_id));
+    exchange.query_foreign_results(context, now, records);
     exchange.restart_retries(now);
     Ok(())
 }

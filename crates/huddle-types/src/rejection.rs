@@ -121,6 +121,8 @@ pub enum Rejection {
     TicketVisitLimit,
     /// a purchase with this id, amount and reference already has a result, and was not paid again
     RepeatedId,
+    /// another device of this key may have paid this id with another code of this vendor; check there, then use a new id
+    AmbiguousId,
 }
 
 impl Rejection {

@@ -33,9 +33,11 @@ pub enum SaleResult {
         /// `None` if the earlier request was applied.
         rejection: Option<Rejection>,
     },
-    /// The request has no record and will get none, because the stall is dissolved or has closed one of its sources.
-    /// Until then no request with its [`PurchaseId`] had a record.
+    /// The stall is dissolved, and no request with this one's [`PurchaseId`] has a record.
     NeverOrdered,
+    /// The request has no record and will get none, because the stall has closed one of its sources. A request with other
+    /// sources can still pay its [`PurchaseId`].
+    SourceClosed,
 }
 
 impl SaleResult {
@@ -88,10 +90,16 @@ impl ResultSubject for SaleId {
     const KIND: u8 = 0;
 }
 
-/// The answer is the result of the first request with this id.
+/// The answer is the result of the first request with this id, if one has a record so far.
 impl ResultSubject for PurchaseId {
-    type Answer = SaleResult;
+    type Answer = Option<SaleResult>;
     const KIND: u8 = 1;
+}
+
+/// The answer is whether the key has or had an account, whose purchases have no [`PurchaseId`].
+impl ResultSubject for PublicKey {
+    type Answer = bool;
+    const KIND: u8 = 3;
 }
 
 impl ResultSubject for SourceFingerprint {

@@ -78,7 +78,7 @@ impl Group {
             SaleResult::Rejected { position, .. } | SaleResult::Repeated { position, .. } => {
                 (position, EntryResult::Rejected)
             }
-            SaleResult::NeverOrdered => return Err("it names no position".to_owned()),
+            SaleResult::NeverOrdered | SaleResult::SourceClosed => return Err("it names no position".to_owned()),
         };
         let find_node = |key: &PublicKey| self.nodes_by_key.get(key).copied().unwrap_or(UNKNOWN_NODE);
         let terms = &verified.receipt.request.terms;

@@ -216,3 +216,15 @@ async fn archive_from_another_device_refuses_chosen_ids_at_its_vendors_new_stall
     cat.run_json(&["buy", &code, "5"]).await;
     assert_eq!(sam.run_json(&["groups"]).await["unsynced"], Value::Null);
 }
+
+/// Bug 1422. Release 0.1 had no counters, so only the user knows whether the directory is a backup.
+#[tokio::test]
+async fn archive_of_format_2_refuses_chosen_ids_in_the_next_group_until_the_upgrade_is_confirmed() {
+    let fixture = Fixture::unpack(&["v2"]).await;
+    let ann = fixture.0.start_phone("Ann").await;
+    ann.run_json(&["create", "Camp", "--name", "Ann"]).await;
+    let arguments = ["deposit", "4", "--id", "after-the-backup"];
+    ann.expect_error(&arguments, "ambiguous_group").await;
+    ann.run_json(&["confirm-upgrade"]).await;
+    assert_eq!(ann.run_json(&arguments).await["state"], "applied");
+}

@@ -20,7 +20,8 @@ const STATE_BADGES = {
 /** @type {Record<string, string>} The reasons whose code does not say what to do. */
 const REASON_TEXTS = {
   dissolved: "The group was closed first. Nothing was paid.",
-  never_ordered: "The stall was closed first, or takes no more payments from this ticket. Nothing was paid.",
+  never_ordered: "The stall was closed first. Nothing was paid.",
+  ticket_visit_limit: "This stall takes no more payments from this ticket. Pay with another one.",
   draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
   already_paid: "The earlier attempt was paid, so this one was not.",
   earlier_purchase_applied: "An earlier purchase was paid in the meantime. If you want this one too, pay again.",
@@ -32,6 +33,7 @@ const REASON_TEXTS = {
   ticket_blocked: "The ticket is blocked. Ask the operator.",
   ticket_unconfirmed:
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
+  ambiguous_id: "Your other phone may have paid this. Check there before you pay again.",
   store_restored: "This phone's records were restored, so it did not send this again.",
   ambiguous_account: "Another member has this name, or one like it. Nothing was paid. Choose the member again.",
   ambiguous_participants: "A member joined or left around that time. No share counts. Split it again.",

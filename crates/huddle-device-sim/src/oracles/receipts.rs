@@ -18,6 +18,7 @@ fn matches_view(result: SaleResult, view: &SubmissionView) -> bool {
             (SubmissionState::Rejected, Some(position))
         }
         SaleResult::NeverOrdered => (SubmissionState::Failed, None),
+        SaleResult::SourceClosed => (SubmissionState::Pending, None),
     };
     (state, position) == (view.state, view.position)
 }
@@ -30,6 +31,10 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view
         receipt.genesis.compute_group_id() == group_id && receipt.request.terms.memo.as_str() == view.id.as_str()
     };
     let Some(receipt) = receipts.into_iter().find(is_own) else {
+        // The result is that of another device's request. `executions` compares it with the stall's log.
+        if world.history.submissions.iter().any(|each| each.id == view.id && each.has_other_sender) {
+            return world.count("answer.without_own_request");
+        }
         return world.report_violation(ORACLE, format_args!("device{device} has no receipt of {}", view.id));
     };
     let (voters, sale_id) = (receipt.get_voters(), receipt.request.terms.compute_sale_id(&group_id));

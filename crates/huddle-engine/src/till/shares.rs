@@ -52,6 +52,8 @@ impl ShareQueue {
                 let result = terms.map_or_else(|| sales.find_request(id), |terms| ledger.find_sale_result(terms));
                 Some(SealedResult::seal(id, &mark, &result?))
             }
+            Subject::Purchase(id) => Some(SealedResult::seal(id, &mark, &sales.find_purchase(id))),
+            Subject::Account(key) => Some(SealedResult::seal(key, &mark, &ledger.find_account_id(key).is_some())),
             Subject::Source(source) => Some(SealedResult::seal(source, &mark, &sales.get_source_status(source))),
         };
         let results =

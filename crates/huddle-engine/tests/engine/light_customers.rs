@@ -431,6 +431,21 @@ fn next_visit_learns_of_a_refund() {
     assert_eq!(stall.wait_for_result(), SaleResult::Applied { position, refunded: 30 });
 }
 
+/// Bug 974: the retries lasted until the request's deadline.
+#[test]
+fn query_for_refunds_stops_once_the_stall_has_been_silent_for_10_s() {
+    let mut stall = Stall::open(1);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.submit_request(&request);
+    stall.wait_for_result();
+    stall.run_for(Duration::from_secs(1));
+    let now = stall.network.now;
+    stall.absent.push(0);
+    stall.get_visit().query_refunds(now, request);
+    stall.run_for(Duration::from_secs(15));
+    assert_eq!(stall.get_visit().poll_timeout(), None);
+}
+
 #[test]
 fn former_sole_voter_cannot_answer_a_customer_that_knows_a_later_roster() {
     for has_new_code in [false, true] {

@@ -124,7 +124,7 @@ fn source_closes_after_256_rejections_and_every_source_at_dissolution() {
         let request = group.sign_sale(&ticket, 0..1);
         assert_rejected(&mut group, request, Rejection::DrawOverlap);
     }
-    assert_eq!(group.carry_sale(&group.sign_sale(&ticket, 100..200)), Some(SaleResult::NeverOrdered));
+    assert_eq!(group.carry_sale(&group.sign_sale(&ticket, 100..200)), Some(SaleResult::SourceClosed));
     assert_eq!(group.log.len(), 257);
     let unsent = group.sign_sale(&other, 0..100);
     assert_eq!(group.ledger.find_sale_result(&unsent.terms), None);
@@ -187,10 +187,10 @@ fn request_with_a_closed_ticket_repeats_an_earlier_result_and_keeps_its_own() {
     assert_eq!(first_result, last_result);
 }
 
+/// Bug 1213.
 #[test]
-#[should_panic(expected = "bug 1213")]
 fn purchase_that_reads_never_ordered_is_not_paid_with_another_ticket() {
-    assert_ne!(pay_refused_purchase_with_other_ticket()[1], Some(SaleResult::NeverOrdered), "bug 1213");
+    assert_eq!(pay_refused_purchase_with_other_ticket()[1], Some(SaleResult::SourceClosed));
 }
 
 #[test]

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use huddle_customer::{Output, StallState, Visit, VisitConfig};
 use huddle_engine::{Error as EngineError, SubmissionId, TicketStore};
-use huddle_types::{GroupId, Instant, PaymentSource, Position, Rejection, SaleId, SaleResult, SourceStatus};
+use huddle_types::{
+    GroupId, Instant, PaymentSource, Position, PurchaseId, Rejection, SaleId, SaleResult, SourceStatus,
+};
 
 use super::records::{Progress, PurchaseRecord};
-use super::steps::{Step, get_remaining_time};
+use super::steps::{Step, compute_purchase_id, get_remaining_time};
 use super::tables::StallPurchases;
 use crate::context::Context;
 use crate::device::Frame;
@@ -17,12 +19,12 @@ use crate::error::Result;
 
 /// Time between attempts to commit after a storage fault.
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How many sales are asked for their refunds at a time, newest first.
+/// How many sales are asked for their refunds at a time, newest first. As many purchases are asked for other devices' results.
 const REFUND_BATCH_COUNT: usize = 8;
 /// For how long clients wait for a refresh, and for how long its result counts as current.
 pub(super) const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The search for refunds that the device has not heard of.
+/// The search for refunds and for other devices' results that the device has not heard of.
 #[derive(Default)]
 struct Refresh {
     /// The sources whose status is outstanding.
@@ -31,6 +33,10 @@ struct Refresh {
     searches: BTreeMap<PaymentSource, (SourceStatus, Position)>,
     /// The sales whose refunds are outstanding.
     sales: BTreeSet<SaleId>,
+    /// The purchases whose first result is outstanding. The device store may lack them.
+    purchases: BTreeMap<PurchaseId, PurchaseRecord>,
+    /// The purchases that are yet to be asked for, oldest first.
+    queued_purchases: Vec<PurchaseRecord>,
 }
 
 /// Returns whether `output` suggests that another device of the key has drawn on a top-up.
@@ -51,6 +57,8 @@ pub(super) struct Exchange {
     refresh: Option<Refresh>,
     /// When the running refresh started, or the last one ended.
     refreshed_at: Option<Instant>,
+    /// Whether the device's key has joined the stall as a member, once a waiting purchase has needed to know.
+    has_account: Option<bool>,
     commit_retry_at: Option<Instant>,
     /// When the next unsigned purchase lapses.
     lapse_at: Option<Instant>,
@@ -86,6 +94,7 @@ impl Exchange {
             outputs,
             refresh,
             refreshed_at,
+            has_account: None,
             commit_retry_at,
             lapse_at,
             is_discovering: false,
@@ -99,7 +108,8 @@ impl Exchange {
         let request = record.get_request()?;
         let sale_id = request.terms.compute_sale_id(&self.group_id);
         self.ids.insert(sale_id, record.id.clone());
-        self.visit.resume_request(now, request.clone());
+        let query = if record.is_open() { Visit::resume_request } else { Visit::query_refunds };
+        query(&mut self.visit, now, request.clone());
         Some(sale_id)
     }
 
@@ -117,6 +127,28 @@ impl Exchange {
             self.visit.query_source(now, source);
         }
         self.refreshed_at = Some(now);
+    }
+
+    /// Asks the stall whether another device of the key has a result for each of `records`, which are sorted by age.
+    pub fn query_foreign_results(&mut self, context: &Context, now: Instant, records: Vec<PurchaseRecord>) {
+        if records.is_empty() {
+            return;
+        }
+        let mut refresh = self.refresh.take().unwrap_or_default();
+        refresh.queued_purchases.retain(|queued| records.iter().all(|record| record.id != queued.id));
+        refresh.queued_purchases.extend(records);
+        self.query_queued_purchases(context, now, &mut refresh);
+        (self.refresh, self.refreshed_at) = (Some(refresh), Some(now));
+    }
+
+    fn query_queued_purchases(&mut self, context: &Context, now: Instant, refresh: &mut Refresh) {
+        while refresh.purchases.len() < REFUND_BATCH_COUNT
+            && let Some(record) = refresh.queued_purchases.pop()
+        {
+            let purchase_id = compute_purchase_id(&self.group_id, &context.secret_key, &record);
+            refresh.purchases.insert(purchase_id, record);
+            self.visit.query_purchase(now, purchase_id);
+        }
     }
 
     /// Returns whether a refresh has started within [`REFRESH_TIMEOUT`] and is running, and whether one has ended within it.
@@ -186,17 +218,31 @@ impl Exchange {
             return Ok(false);
         }
         self.commit_step(context, |step| step.store_outputs(&self.outputs, &self.ids))?;
+        let find_answer = |output: &Output| {
+            let Output::PurchaseStatus { id, result } = output else { return None };
+            Some((self.refresh.as_ref()?.purchases.get(id)?.clone(), *result))
+        };
+        let answers = Vec::from_iter(self.outputs.iter().filter_map(find_answer));
+        if !answers.is_empty() {
+            self.commit_step(context, |step| step.store_foreign_results(&answers, self.has_account))?;
+        }
         let is_top_up_outdated = self.outputs.iter().any(is_top_up_conflict);
-        let mut refresh = self.refresh.take();
+        let (mut refresh, mut repeated_ids) = (self.refresh.take(), Vec::new());
         for output in std::mem::take(&mut self.outputs) {
             match (output, &mut refresh) {
-                (Output::Answered { id, .. }, refresh) => {
-                    self.ids.remove(&id);
+                (Output::Answered { id, result, .. }, refresh) => {
+                    let is_paid_repetition = matches!(result, SaleResult::Repeated { rejection: None, .. });
+                    repeated_ids.extend(self.ids.remove(&id).filter(|_| is_paid_repetition));
                     refresh.iter_mut().for_each(|refresh| _ = refresh.sales.remove(&id));
                 }
                 (Output::SourceStatus { source, status }, Some(refresh)) => {
                     refresh.sources.remove(&source);
                     refresh.searches.insert(source, (status, Position::MAX));
+                }
+                (Output::AccountStatus { has_account }, _) => self.has_account = Some(has_account),
+                (Output::PurchaseStatus { id, .. }, Some(refresh)) => {
+                    refresh.purchases.remove(&id);
+                    self.query_queued_purchases(context, now, refresh);
                 }
                 _ => {}
             }
@@ -207,6 +253,8 @@ impl Exchange {
         if is_top_up_outdated {
             self.start_refresh(now, purchases);
         }
+        // A repetition's result omits the refunds.
+        self.query_foreign_results(context, now, repeated_ids.iter().map(|id| purchases.by_id[id].clone()).collect());
         drop(tables);
         if !statuses.is_empty() {
             self.commit_step(context, |step| step.credit_foreign_refunds(&statuses))?;
@@ -246,7 +294,7 @@ impl Exchange {
             }
             statuses.extend((refresh.sales.is_empty() && foreign_drawn > 0).then_some((source, status)));
         }
-        if refresh.sources.is_empty() && refresh.sales.is_empty() {
+        if refresh.sources.is_empty() && refresh.sales.is_empty() && refresh.purchases.is_empty() {
             self.refreshed_at = Some(now);
         } else {
             self.refresh = Some(refresh);
@@ -263,7 +311,9 @@ impl Exchange {
             return Ok(false);
         }
         let may_gain_funds = self.refresh.is_some();
-        let rows = self.commit_step(context, |step| step.sign_purchases(state, &context.secret_key, may_gain_funds))?;
+        let rows = self.commit_step(context, |step| {
+            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.has_account)
+        })?;
         for row in &rows {
             if let Row::Purchase(_, record) = row
                 && let Progress::Signed { request, .. } = &record.progress
@@ -271,6 +321,15 @@ impl Exchange {
                 self.ids.insert(request.terms.compute_sale_id(&self.group_id), record.id.clone());
                 self.visit.submit_request(now, request.clone());
             }
+        }
+        let tables = context.store.lock_tables();
+        let purchases = tables.customer.get_purchases(self.group_id);
+        let is_unsignable = |record: &&PurchaseRecord| {
+            state == StallState::Dissolved || record.order.may_be_foreign && self.has_account == Some(true)
+        };
+        self.query_foreign_results(context, now, purchases.iter_unsigned().filter(is_unsignable).cloned().collect());
+        if self.has_account.is_none() && purchases.iter_unsigned().any(|record| record.order.may_be_foreign) {
+            self.visit.query_account(now, context.secret_key.get_public_key());
         }
         Ok(!rows.is_empty())
     }

@@ -40,6 +40,8 @@ pub(crate) struct PurchaseRecord {
     pub order: Order,
     pub submitted_ms: TimestampMs,
     pub progress: Progress,
+    /// The result of the purchase's first request, if another device of the key signed that. It moves no value here.
+    pub foreign_result: Option<SaleResult>,
 }
 
 /// What a client asked to pay.
@@ -55,6 +57,8 @@ pub(crate) struct Order {
     pub timeout_s: u32,
     /// Whether it is no second attempt of another purchase, and no other is one of it.
     pub is_independent: bool,
+    /// Whether the client chose the id, and the key is from another device, which may have paid under that id.
+    pub may_be_foreign: bool,
 }
 
 /// ```text
@@ -74,6 +78,10 @@ pub(crate) enum Progress {
 }
 
 impl PurchaseRecord {
+    pub fn new(id: SubmissionId, sequence: u64, order: Order, submitted_ms: TimestampMs) -> Self {
+        Self { id, sequence, order, submitted_ms, progress: Progress::Unsigned, foreign_result: None }
+    }
+
     /// Returns whether the device is still working toward a result.
     pub fn is_open(&self) -> bool {
         matches!(self.progress, Progress::Unsigned | Progress::Signed { .. })
@@ -87,18 +95,45 @@ impl PurchaseRecord {
         }
     }
 
+    /// Returns the result of this device's request.
     pub fn get_result(&self) -> Option<SaleResult> {
         if let Progress::Answered { result, .. } = self.progress { Some(result) } else { None }
     }
 
     /// Returns the position of the record that decided the purchase, and why that rejected it.
     pub fn get_outcome(&self) -> Option<(Position, Option<Rejection>)> {
-        match self.get_result()? {
+        match self.foreign_result.or(self.get_result())? {
             SaleResult::Applied { position, .. } => Some((position, None)),
             SaleResult::Rejected { position, reason } => Some((position, Some(reason))),
             SaleResult::Repeated { position, rejection } => Some((position, rejection)),
-            SaleResult::NeverOrdered => None,
+            SaleResult::NeverOrdered | SaleResult::SourceClosed => None,
         }
+    }
+
+    /// Returns why this device has given the purchase up, while another device of the key can still pay it.
+    pub fn get_withdrawal_reason(&self) -> Option<Rejection> {
+        match self.progress {
+            _ if self.foreign_result.is_some() => None,
+            Progress::Withdrawn { reason, .. } => Some(reason),
+            Progress::Answered { result: SaleResult::SourceClosed, .. } => Some(Rejection::TicketVisitLimit),
+            _ => None,
+        }
+    }
+
+    /// Returns the sum of the refunds, if the purchase is paid.
+    pub fn get_refunded_amount(&self) -> Option<Amount> {
+        match self.foreign_result.or(self.get_result())? {
+            SaleResult::Applied { refunded, .. } => Some(refunded),
+            SaleResult::Repeated { rejection: None, .. } => Some(0),
+            _ => None,
+        }
+    }
+
+    /// Returns whether another device's request can change what this device shows, by a payment or by its refund.
+    pub fn depends_on_other_device(&self) -> bool {
+        let is_own_sale = matches!(self.get_result(), Some(SaleResult::Applied { .. }));
+        self.get_withdrawal_reason().is_some()
+            || !is_own_sale && self.get_refunded_amount().is_some_and(|refunded| refunded < self.order.amount)
     }
 
     /// Returns how much of the signed value is back with its sources.
@@ -108,21 +143,20 @@ impl PurchaseRecord {
 
     /// Returns whether the purchase is paid or may turn out to be, here or by another device of the key.
     pub fn may_be_paid(&self) -> bool {
-        match self.progress {
-            Progress::Unsigned | Progress::Signed { .. } => true,
-            Progress::Withdrawn { reason, .. } => reason == Rejection::StoreRestored,
-            Progress::Answered { .. } => matches!(self.get_outcome(), Some((_, None))),
-        }
+        self.is_open()
+            || matches!(self.get_withdrawal_reason(), Some(Rejection::StoreRestored | Rejection::AmbiguousId))
+            || matches!(self.get_outcome(), Some((_, None)))
     }
 
     /// Returns a value that rises with each change.
-    pub fn get_rank(&self) -> (u8, Amount) {
-        match self.progress {
-            Progress::Unsigned => (0, 0),
-            Progress::Withdrawn { .. } => (1, 0),
-            Progress::Signed { .. } => (2, 0),
-            Progress::Answered { .. } => (3, self.get_returned_amount()),
-        }
+    pub fn get_rank(&self) -> (u8, bool, Option<Amount>) {
+        let stage = match self.progress {
+            Progress::Unsigned => 0,
+            Progress::Withdrawn { .. } => 1,
+            Progress::Signed { .. } => 2,
+            Progress::Answered { .. } => 3,
+        };
+        (stage, self.foreign_result.is_some(), self.get_refunded_amount())
     }
 
     pub fn withdraw(&self, reason: Rejection, at_ms: TimestampMs) -> Self {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, Hash, PaymentSource, PublicKey, PurchaseTag, Rejection, SaleId, SaleRequest, SaleTerms, SecretKey,
-    SourceStatus, TimestampMs,
+    Amount, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest,
+    SaleResult, SaleTerms, SecretKey, SourceStatus, TimestampMs,
 };
 
 use super::funds::Funds;
@@ -34,6 +34,11 @@ pub(super) fn get_remaining_time(record: &PurchaseRecord, now_ms: TimestampMs) -
 fn compute_tag(device_key: &SecretKey, id: &SubmissionId) -> PurchaseTag {
     let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", id));
     PurchaseTag(Hash::compute("huddle/purchase-tag", &signature).truncate())
+}
+
+/// Returns the id by which the stall `group_id` knows the purchase of `record`.
+pub(super) fn compute_purchase_id(group_id: &GroupId, device_key: &SecretKey, record: &PurchaseRecord) -> PurchaseId {
+    PurchaseId::compute(group_id, compute_tag(device_key, &record.id), record.order.amount, &record.order.memo)
 }
 
 /// Returns the key that signs the draws on `source`, if the device has it.
@@ -110,6 +115,41 @@ impl Step<'_> {
         rows
     }
 
+    /// Stores each result of a purchase's first request in `answers`, unless this device signed that request. A purchase that
+    /// the device has not stored gets a record only if it has a result. Withdraws each other one that cannot be signed.
+    pub fn store_foreign_results(
+        self,
+        answers: &[(PurchaseRecord, Option<SaleResult>)],
+        has_account: Option<bool>,
+    ) -> Vec<Row> {
+        let customer = &self.tables.customer;
+        let is_dissolved = customer.visits[&self.group_id].state == VisitState::Dissolved;
+        let mut next_sequences = customer.get_next_sequence()..;
+        let build_row = |(asked, result): &(PurchaseRecord, Option<SaleResult>)| {
+            let mut record = match customer.get_purchases(self.group_id).by_id.get(&asked.id) {
+                Some(stored) if stored.order.request != asked.order.request => return None,
+                Some(stored) => stored.clone(),
+                None => PurchaseRecord { sequence: result.and_then(|_| next_sequences.next())?, ..asked.clone() },
+            };
+            let is_unsigned = record.progress == Progress::Unsigned;
+            let Some(result) = *result else {
+                let is_ambiguous = record.order.may_be_foreign && has_account == Some(true);
+                let reason = if is_ambiguous { Rejection::AmbiguousId } else { Rejection::Dissolved };
+                let withdraw = || self.build_row(record.withdraw(reason, self.now_ms));
+                return (is_unsigned && (is_dissolved || is_ambiguous)).then(withdraw);
+            };
+            if is_unsigned {
+                record = record.withdraw(Rejection::RepeatedId, self.now_ms);
+            }
+            let updated = PurchaseRecord { foreign_result: Some(result), ..record.clone() };
+            let get_position = |record: &PurchaseRecord| record.get_outcome().map(|(position, _)| position);
+            let is_consistent = get_position(&record).is_none_or(|position| Some(position) == get_position(&updated));
+            (record.depends_on_other_device() && is_consistent && updated.get_rank() > record.get_rank())
+                .then(|| self.build_row(updated))
+        };
+        answers.iter().filter_map(build_row).collect()
+    }
+
     /// Credits each top-up with the refunds of other devices' sales. The device has read the refunds of all its own sales
     /// from a source since that source's entry in `statuses`.
     pub fn credit_foreign_refunds(self, statuses: &[(PaymentSource, SourceStatus)]) -> Vec<Row> {
@@ -149,8 +189,15 @@ impl Step<'_> {
     }
 
     /// Signs or withdraws each unsigned purchase that `state` and the time decide. While `may_gain_funds`, a purchase that
-    /// the funds do not cover keeps waiting.
-    pub fn sign_purchases(self, state: StallState, device_key: &SecretKey, may_gain_funds: bool) -> Vec<Row> {
+    /// the funds do not cover keeps waiting. One at a dissolved stall waits for [`Self::store_foreign_results`].
+    /// So does one that may be foreign, unless `has_account`, the stall's answer about the device's key, is false.
+    pub fn sign_purchases(
+        self,
+        state: StallState,
+        device_key: &SecretKey,
+        may_gain_funds: bool,
+        has_account: Option<bool>,
+    ) -> Vec<Row> {
         let (purchases, visit) =
             (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
         let mut funds = Funds::new(&visit.code.genesis, purchases, self.tickets);
@@ -166,9 +213,10 @@ impl Step<'_> {
             let remaining = get_remaining_time(record, self.now_ms);
             let withdraw = |reason| Row::Purchase(self.group_id, Box::new(record.withdraw(reason, self.now_ms)));
             let clock_s = match state {
+                _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
+                _ if record.order.may_be_foreign && has_account != Some(false) => continue,
                 _ if has_first_attempt && !record.order.is_independent => continue,
-                StallState::Dissolved => Err(Rejection::Dissolved),
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,
             };

@@ -86,7 +86,7 @@ impl StallPurchases {
         let Some(request) = record.get_request() else { return };
         let is_refused = matches!(
             record.get_result(),
-            Some(SaleResult::NeverOrdered)
+            Some(SaleResult::SourceClosed)
                 | Some(SaleResult::Rejected {
                     reason: TicketBlocked | TicketUsed | DepositUsed | DrawOverlap | InsufficientFunds,
                     ..

@@ -31,22 +31,16 @@ pub(crate) struct VisitReader<'a> {
     pub(super) may_lack_purchases: bool,
 }
 
-/// The stall signs no cause with that result.
-const NEVER_ORDERED_MESSAGE: &str =
-    "the stall was closed first, or refuses further requests with this ticket; nothing was paid";
+const NEVER_ORDERED_MESSAGE: &str = "the stall was closed first; nothing was paid";
 
 /// Returns why `record` is not paid.
 fn get_reason(record: &PurchaseRecord) -> Option<String> {
-    let reason = match record.progress {
-        Progress::Withdrawn { reason, .. } => reason.get_code(),
-        Progress::Answered { result: SaleResult::NeverOrdered, .. } => "never_ordered",
+    let reason = match (record.get_withdrawal_reason(), record.get_result()) {
+        (Some(reason), _) => reason.get_code(),
+        (_, Some(SaleResult::NeverOrdered)) => "never_ordered",
         _ => record.get_outcome()?.1?.get_code(),
     };
     Some(reason.to_owned())
-}
-
-fn get_refunded_amount(record: &PurchaseRecord) -> Option<Amount> {
-    if let SaleResult::Applied { refunded, .. } = record.get_result()? { Some(refunded) } else { None }
 }
 
 fn get_order_number(record: &PurchaseRecord) -> Option<String> {
@@ -190,10 +184,10 @@ impl VisitReader<'_> {
             state: match (outcome, record.get_result()) {
                 (Some((_, None)), _) => SubmissionState::Applied,
                 (Some(_), _) => SubmissionState::Rejected,
-                (None, Some(_)) => SubmissionState::Failed,
-                (None, None) => SubmissionState::Pending,
+                (None, Some(SaleResult::NeverOrdered)) => SubmissionState::Failed,
+                (None, _) => SubmissionState::Pending,
             },
-            is_withdrawn: matches!(record.progress, Progress::Withdrawn { .. }),
+            is_withdrawn: record.get_withdrawal_reason().is_some(),
             position: outcome.map(|(position, _)| position),
             failed_at_ms: (outcome.is_none() && reason.is_some()).then(|| get_time_ms(record)),
             failure_message: (record.get_result() == Some(SaleResult::NeverOrdered))
@@ -266,7 +260,7 @@ impl VisitReader<'_> {
             reference: record.order.memo.to_string(),
             order_number: get_order_number(record),
             refunded_position: None,
-            refunded_amount: get_refunded_amount(record),
+            refunded_amount: record.get_refunded_amount(),
             late_sale: None,
             request_position: None,
             result: if reason.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
@@ -314,13 +308,13 @@ fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &Purchase
         state: match record.progress {
             Progress::Unsigned => PurchaseState::Waiting,
             Progress::Signed { .. } => PurchaseState::Unanswered,
-            Progress::Withdrawn { .. } => PurchaseState::Withdrawn,
-            Progress::Answered { .. } if record.may_be_paid() => PurchaseState::Paid,
-            Progress::Answered { .. } => PurchaseState::NotPaid,
+            _ if record.get_withdrawal_reason().is_some() => PurchaseState::Withdrawn,
+            _ if record.may_be_paid() => PurchaseState::Paid,
+            _ => PurchaseState::NotPaid,
         },
         position: record.get_outcome().map(|(position, _)| position),
         order_number: get_order_number(record),
-        refunded_amount: get_refunded_amount(record).unwrap_or(0),
+        refunded_amount: record.get_refunded_amount().unwrap_or(0),
         reason: get_reason(record),
     }
 }

@@ -74,11 +74,11 @@ pub(crate) fn add_counter(context: &Context, group_id: GroupId, store: Store) ->
 }
 
 /// Records the group of `genesis` if it is an archive that another device last ran. It must precede [`add_counter`],
-/// which creates the counter whose absence shows that. Release 0.1 had no counters, and founded only version 2.
+/// which creates the counter whose absence shows that. Release 0.1 had no counters, so its archives count as moved until
+/// the user confirms the upgrade.
 fn record_moved_archive(context: &Context, genesis: &Genesis) {
     let group_id = genesis.compute_group_id();
-    let is_moved = genesis.is_v3()
-        && !genesis.is_v5()
+    let is_moved = !genesis.is_v5()
         && !context.store.lock_tables().has_group(group_id)
         && !context.state_directory.get_counter_path(group_id).exists();
     if is_moved && let Err(error) = context.store.merge_rows([Row::MovedArchive(group_id)], Durability::Synced) {

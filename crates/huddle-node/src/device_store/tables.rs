@@ -46,6 +46,8 @@ pub(crate) enum Row {
     Visit(GroupId, Box<VisitRecord>),
     Purchase(GroupId, Box<PurchaseRecord>),
     TopUp(Box<TopUpRecord>),
+    /// The user has confirmed that this [`Self::MovedArchive`] of release 0.1 is the latest copy.
+    ConfirmedArchive(GroupId),
 }
 
 /// What a restore of the data directory must not take back from a ticket.
@@ -85,6 +87,7 @@ pub(crate) struct Tables {
     evidence: BTreeMap<GroupId, String>,
     imported_groups: BTreeSet<GroupId>,
     moved_archives: BTreeSet<GroupId>,
+    confirmed_archives: BTreeSet<GroupId>,
     is_key_imported: bool,
     pub customer: CustomerTables,
 }
@@ -119,6 +122,7 @@ impl Row {
             Self::TopUp(record) => {
                 codec::encode(&(14u8, record.top_up.group, record.top_up.deposit.signed_total.series))
             }
+            Self::ConfirmedArchive(group_id) => codec::encode(&(15u8, group_id)),
         }
     }
 }
@@ -202,6 +206,7 @@ impl Tables {
             Row::Evidence(group_id, statement) => replace_value(&mut self.evidence, *group_id, statement),
             Row::ImportedGroup(group_id) => self.imported_groups.insert(*group_id),
             Row::MovedArchive(group_id) => self.moved_archives.insert(*group_id),
+            Row::ConfirmedArchive(group_id) => self.confirmed_archives.insert(*group_id),
             Row::ImportedKey => !std::mem::replace(&mut self.is_key_imported, true),
             Row::Visit(group_id, record) => replace_value(&mut self.customer.visits, *group_id, record),
             Row::Purchase(group_id, record) => self.customer.insert_purchase(*group_id, record),
@@ -222,7 +227,7 @@ impl Tables {
                 true
             }
             Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
-            Row::ImportedGroup(_) | Row::MovedArchive(_) | Row::ImportedKey => true,
+            Row::ImportedGroup(_) | Row::MovedArchive(_) | Row::ImportedKey | Row::ConfirmedArchive(_) => true,
             Row::Visit(group_id, record) => {
                 self.customer.visits.get(group_id).is_none_or(|own| own.revision < record.revision)
             }
@@ -321,7 +326,7 @@ impl Tables {
     }
 
     pub fn is_archive_moved(&self, group_id: GroupId) -> bool {
-        self.moved_archives.contains(&group_id)
+        self.moved_archives.contains(&group_id) && !self.confirmed_archives.contains(&group_id)
     }
 
     /// Returns whether `group_id` has run under release 0.5 or later.

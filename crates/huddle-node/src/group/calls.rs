@@ -184,8 +184,9 @@ impl Group {
         } else {
             let code = self.read_visit(|visit| Ok(visit.get_visit().code.clone()))?;
             let is_independent = matches!(request, Request::Transfer { .. });
-            let order = Order::new(request, "", code.genesis.founder, is_independent)?;
-            self.wait_for_refunds(&code, id, &order).await?;
+            let may_be_foreign = context.store.lock_tables().is_key_imported();
+            let order = Order { may_be_foreign, ..Order::new(request, "", code.genesis.founder, is_independent)? };
+            self.wait_for_refresh(&code, id, &order).await?;
             let _guard = context.stalls.lock_purchases();
             if let Some(vendor) = code.genesis.extension.vendor.as_ref().filter(|_| self.get_submission(id).is_err()) {
                 context.stalls.supersede_purchases(vendor.key, self.0.id, id)?;
@@ -196,9 +197,9 @@ impl Group {
         self.get_submission(id)
     }
 
-    /// Waits up to 3 s for the refunds of this visited stall, if only they can cover the new purchase `id`.
-    pub(crate) async fn wait_for_refunds(&self, code: &StallCode, id: &SubmissionId, order: &Order) -> Result<()> {
-        if self.0.context.customer.refresh_for_shortfall(&self.0.context, code, id, order)? {
+    /// Waits up to 3 s for this visited stall, if only a refund or another device's payment can give the purchase `id` a result.
+    pub(crate) async fn wait_for_refresh(&self, code: &StallCode, id: &SubmissionId, order: &Order) -> Result<()> {
+        if self.0.context.customer.refresh_before_purchase(&self.0.context, code, id, order)? {
             self.wait_for_visit(|visit| (!visit.get_balance().is_refreshing).then_some(())).await?;
         }
         Ok(())

@@ -4,14 +4,20 @@ use huddle_engine::Engine;
 use huddle_types::GroupId;
 
 use super::Node;
+use crate::device_store::{Durability, Row};
 use crate::error::Result;
 use crate::group::Group;
 
 impl Node {
     /// Confirms that the data directory from an earlier release is the latest copy and not a backup. That makes its
-    /// tickets spendable. Confirming a backup can spend a ticket twice.
+    /// tickets spendable, and its archives of release 0.1 [synced](Self::list_unsynced_groups). Confirming a backup can spend a
+    /// ticket twice, or pay an id twice.
     pub fn confirm_upgrade(&self) -> Result<()> {
-        self.device.context.tickets.confirm_upgrade()
+        self.device.context.tickets.confirm_upgrade()?;
+        let mut groups = self.list_groups();
+        groups.retain(|group| group.read(|engine, _| Ok(!engine.get_genesis().is_v3())).unwrap_or(false));
+        let rows = groups.iter().map(|group| Row::ConfirmedArchive(group.get_id()));
+        self.device.context.store.merge_rows(rows, Durability::Synced)
     }
 
     /// Confirms, in the groups that show `device_unconfirmed`, that this member has used them on no other device since they

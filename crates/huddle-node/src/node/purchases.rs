@@ -63,12 +63,13 @@ impl Node {
             return group.submit_async(id, request).await;
         }
         self.check_unknown_code(code)?;
-        let order = Order::new(request, name, genesis.founder, is_further_order)?;
+        let may_be_foreign = !is_new_id && context.store.lock_tables().is_key_imported();
+        let order = Order { may_be_foreign, ..Order::new(request, name, genesis.founder, is_further_order)? };
         let visit = Group::from_visit(group_id, context.clone());
         if visit.get_submission(&id).is_err() {
             self.check_member_submissions(group_id, &id, &order.request)?;
         }
-        visit.wait_for_refunds(&code.stall, &id, &order).await?;
+        visit.wait_for_refresh(&code.stall, &id, &order).await?;
         let _guard = context.stalls.lock_purchases();
         if visit.get_submission(&id).is_err() {
             self.check_other_groups(genesis, &id, &order.request, is_new_id)?;

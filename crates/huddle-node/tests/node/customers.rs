@@ -419,8 +419,8 @@ async fn two_devices_of_one_key_show_what_is_left_of_their_top_up() {
     assert_eq!(scenario.get_takings(), 50);
 }
 
+/// Bug 1214.
 #[tokio::test]
-#[should_panic(expected = "bug 1214")]
 async fn withdrawn_id_reads_applied_once_another_device_has_paid_it() {
     let scenario = Scenario::start();
     let second = scenario.open_second_device();
@@ -428,7 +428,98 @@ async fn withdrawn_id_reads_applied_once_another_device_has_paid_it() {
     scenario.complete_purchase("lunch", 30).await;
     dissolve_group(&scenario.stall).await;
     submit_purchase(&second, &scenario.code, "lunch", 30).unwrap();
-    assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.state, SubmissionState::Applied, "bug 1214");
+    assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.state, SubmissionState::Applied);
+}
+
+/// Bug 1214, on the device that paid second and on the one that generated the key.
+#[tokio::test]
+async fn lapsed_id_shows_the_payment_of_another_device_once_the_stall_is_in_range() {
+    let scenario = Scenario::start();
+    let (first, second, code) = (&scenario.customer, &scenario.open_second_device(), &scenario.code);
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    scenario.channel.set_blocked(true);
+    for (device, id) in [(first, "dinner"), (second, "lunch")] {
+        submit_purchase(device, code, id, 30).unwrap();
+    }
+    for (device, id) in [(first, "dinner"), (second, "lunch")] {
+        assert!(wait_for_result(device, code, id).await.is_withdrawn);
+    }
+    scenario.channel.set_blocked(false);
+    let lunch_position = complete_purchase(first, code, "lunch", 30).await;
+    assert_eq!(submit_purchase(second, code, "lunch", 30).unwrap().position, Some(lunch_position));
+
+    let dinner_position = complete_purchase(second, code, "dinner", 30).await;
+    scenario.get_visit().wake().unwrap();
+    let get_dinner = || scenario.get_visit().get_submission(&"dinner".parse().unwrap()).unwrap();
+    wait_until(|| !get_dinner().is_withdrawn).await;
+    assert_eq!((get_dinner().state, get_dinner().position), (SubmissionState::Applied, Some(dinner_position)));
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((70, 0), 60));
+}
+
+/// Bug 1213: the first device read `failed`.
+#[tokio::test]
+async fn purchase_with_a_closed_ticket_is_withdrawn_until_another_device_pays_it() {
+    let scenario = Scenario::start();
+    let (first, second, code) = (&scenario.customer, &scenario.open_second_device(), &scenario.code);
+    let price = scenario.stall.create_order_code(1, false).unwrap();
+    let price_code = ScannedCode::parse(&price.code).unwrap();
+    complete_purchase(first, &price_code, "paid", 1).await;
+    let mut rejected_ids = Vec::new();
+    for index in 0..256 {
+        let options = PurchaseOptions { is_further_order: true, ..PurchaseOptions::default() };
+        first.node.pay_code(&price_code, "", index.to_string().parse().unwrap(), 1, String::new(), options).unwrap();
+        rejected_ids.push(index.to_string());
+        for id in rejected_ids.drain(..if index % 32 == 31 { 32 } else { 0 }) {
+            assert_eq!(wait_for_result(first, code, &id).await.reason.as_deref(), Some("price_code_paid"));
+        }
+    }
+    submit_purchase(first, code, "lunch", 30).unwrap();
+    let view = wait_for_result(first, code, "lunch").await;
+    assert_eq!((view.state, view.reason.as_deref()), (SubmissionState::Pending, Some("ticket_visit_limit")));
+
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    let position = complete_purchase(second, code, "lunch", 30).await;
+    scenario.refresh_visit().await;
+    assert_eq!(wait_for_result(first, code, "lunch").await.position, Some(position));
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((99, 0), 31));
+}
+
+/// Bug 1420: the repetition showed no refund, and without a ticket it was refused.
+#[tokio::test]
+async fn second_device_shows_the_refunds_of_a_repeated_id_with_or_without_a_ticket() {
+    let scenario = Scenario::start();
+    let position = scenario.complete_purchase("lunch", 30).await;
+    scenario.refund_sale(position, 4).await;
+    let devices = [(); 2].map(|()| scenario.open_second_device());
+    devices[0].node.add_ticket(issue_ticket(1)).unwrap();
+    let get_refunded =
+        |device: &Device| device.node.list_purchases(None, u64::MAX, 1).unwrap().purchases[0].refunded_amount;
+    for device in &devices {
+        assert_eq!(complete_purchase(device, &scenario.code, "lunch", 30).await, position);
+        wait_until(|| get_refunded(device) == 4).await;
+    }
+    scenario.refund_sale(position, 6).await;
+    for device in &devices {
+        device.node.get_group(scenario.stall.get_id()).unwrap().wake().unwrap();
+        wait_until(|| get_refunded(device) == 10).await;
+    }
+    assert_eq!(submit_purchase(&devices[0], &scenario.code, "feast", 101), Err("ticket_exhausted"));
+    assert_eq!((devices[0].node.list_tickets()[0].get_remaining_value(), scenario.get_takings()), (100, 20));
+}
+
+/// Bug 1421: the stall does not relate a member's entry to a customer's request, so the id paid twice.
+#[tokio::test]
+async fn device_with_only_the_key_does_not_repeat_a_members_id_as_a_customer() {
+    let scenario = Scenario::start();
+    complete_purchase(&scenario.customer, &scenario.stall.create_payment_code(true).unwrap(), "lunch", 30).await;
+    let second = scenario.open_second_device();
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    submit_purchase(&second, &scenario.code, "lunch", 30).unwrap();
+    assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.reason.as_deref(), Some("ambiguous_id"));
+    let options = PurchaseOptions { is_new_id: true, ..PurchaseOptions::default() };
+    second.node.pay_code(&scenario.code, "", "new".parse().unwrap(), 5, String::new(), options).unwrap();
+    assert_eq!(wait_for_result(&second, &scenario.code, "new").await.state, SubmissionState::Applied);
+    assert_eq!(scenario.get_takings(), 35);
 }
 
 #[tokio::test]
