@@ -1,10 +1,11 @@
-# Bug 1215: a restored store reads `left` while the join of a lost store applies (open)
+# Bug 1215: a restored store read `left` while the join of a lost store applied
 
 - **Found by** the device simulation, with seed 1220660. Whether a release has it is not checked.
-- **Sequence.** A former member restores a backup from before its leave, joins again and saves another backup. Its group of three lacks a voter, and so orders
-  nothing. The member restores the second backup, and the voter returns.
-- **Symptom.** The device goes from `joining` through `leaving` to `left`, while the group applies a `Join` of its key and makes it a voter. Another voter
-  that leaves then stays in `leaving` for at least three minutes, as in bug 405.
-- **Probable cause,** from the trace alone. The earlier `Leave` counts as later than the backup's join, and ends it. The attestation covers only ordered entries,
-  and not the lost store's `Join`, which the voters still held.
-- **Test.** `group_converges_after_it_orders_the_join_of_a_lost_store` replays the seed, and is expected to fail. There is no directed test.
+- **Sequence.** A former member joins again while its group orders nothing, and restores a backup that shows its account as closed. The group then orders the lost store's `Join` and `Resume`.
+- **Symptom.** The device reads `left` as current and turns its radio off, while the group makes it a voter. Another voter that leaves then stays in `leaving`, as in bug 405.
+- **Cause.** The store inferred from a quorum's log lengths that its account stays closed. They cover only ordered entries.
+- **Fix.** The store has a salted `Barrier` ordered. The ledger rejects it as `sender_closed`, but it takes the account's next nonce, so no run of a lost store can execute after it.
+  If the lost `Join` takes that nonce first, the device sees its account reopen. Until either, it is not current and a member keeps its radio on. An unverified store of a former member does the same without a rollback.
+- **Not chosen.** Voters that attest their unordered joins too would miss one that only a voter outside that quorum holds.
+- **Limit.** A key without an account can order nothing. If its new store's invite is refused, it halts with `join_rejected` although a voter may hold a lost store's valid `Join`. Joining again continues that account.
+- **Test.** `member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply`.

@@ -30,7 +30,6 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
         world.groups.push(KnownGroup {
             id: status.group_id,
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
-            founder: status.key,
             stall_code: None,
             customer_code: None,
             invite: None,

@@ -73,17 +73,23 @@ pub fn populate_world(world: &mut World) {
         }
     }
     if has_kitty {
-        let settings = GroupSettings { credit_limit: 5000, ..GroupSettings::default() };
-        let device = world.users[customers[0]].device;
-        let status = world.call_node(device, "create_group", "", |node| node.create_group(settings)?.get_status());
-        let group = register_group(world, &status.and_then(Result::ok).expect("cannot create a kitty"));
-        add_members(world, group, &customers[1..]);
+        add_kitty(world, &customers);
     }
     let duration = world.choose_duration(0..5000);
     world.advance_time(duration);
 }
 
-fn add_user(world: &mut World, vendor: Option<VendorId>) -> UserId {
+/// The first of `users` founds the group.
+pub fn add_kitty(world: &mut World, users: &[UserId]) -> GroupIndex {
+    let settings = GroupSettings { credit_limit: 5000, ..GroupSettings::default() };
+    let device = world.users[users[0]].device;
+    let status = world.call_node(device, "create_group", "", |node| node.create_group(settings)?.get_status());
+    let group = register_group(world, &status.and_then(Result::ok).expect("cannot create a kitty"));
+    add_members(world, group, &users[1..]);
+    group
+}
+
+pub fn add_user(world: &mut World, vendor: Option<VendorId>) -> UserId {
     let device = world.add_device(world.users.len());
     world.start_device(device, None);
     let key = world.query_node(device, Node::get_public_key).expect("the device is on");

@@ -58,7 +58,6 @@ pub struct KnownGroup {
     pub id: GroupId,
     /// `None` for a kitty.
     pub vendor: Option<VendorId>,
-    pub founder: PublicKey,
     /// The codes with which customers join and pay, and with which they pay without a ledger.
     pub stall_code: Option<Invite>,
     pub customer_code: Option<CustomerCode>,

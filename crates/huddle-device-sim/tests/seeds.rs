@@ -23,6 +23,7 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.intent.join",
     "checked.intent.leave",
     "checked.late_refund",
+    "checked.left_phase",
     "checked.receipt.one_voter",
     "checked.receipt.several_voters",
     "checked.reissue.exact",
@@ -65,28 +66,4 @@ fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
 #[test]
 fn equal_seeds_give_equal_traces() {
     (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
-}
-
-/// A change of timing can redraw the seed, which does not fix the bug.
-#[test]
-#[should_panic(expected = "bug 1215")]
-fn group_converges_after_it_orders_the_join_of_a_lost_store() {
-    let violations = run_seed(1_220_660).violations;
-    assert!(!violations.contains_key("convergence"), "bug 1215: {violations:?}");
-}
-
-/// A change of timing can redraw the seed, which does not fix the bug.
-#[test]
-#[should_panic(expected = "bug 973")]
-fn wiped_member_reads_left_only_once_its_account_is_closed() {
-    let violations = run_seed(88_106_440).violations;
-    assert!(!violations.contains_key("membership"), "bug 973: {violations:?}");
-}
-
-/// A change of timing can redraw the seed, which does not fix the bug.
-#[test]
-#[should_panic(expected = "bug 974")]
-fn customer_without_an_unanswered_request_is_silent() {
-    let violations = run_seed(88_107_457).violations;
-    assert!(!violations.contains_key("silence"), "bug 974: {violations:?}");
 }

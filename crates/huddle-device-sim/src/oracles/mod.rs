@@ -21,7 +21,7 @@ pub fn check_final_state(world: &mut World) {
     late_sales::wait_for_refunds(world);
     convergence::count_outcomes(world);
     debts::check_healed_views(world);
-    membership::check_intents(world);
+    membership::check_memberships(world);
     silence::check_idle_customers(world);
     crate::healing::close_stalls(world);
     executions::check_executions(world);

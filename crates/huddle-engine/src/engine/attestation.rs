@@ -1,9 +1,9 @@
 //! Keeps a restored or empty store from acting on a membership state that a later store of its key has changed.
 //!
-//! Such a store may sync from a neighbor that lags. So it treats its account as closed, or its join as refused, only once
-//! a quorum has vouched for its ledger. Without an open account no salted entry can do that, and the voters attest their
-//! log lengths instead. It continues a join or leave from a backup only if the account's history does not supersede it,
-//! and otherwise reports it as withdrawn.
+//! Such a store may sync from a neighbor that lags, and a voter may still hold a lost store's `Join`. So it treats its account
+//! as closed only once the group has ordered a `Barrier` of it, which *fences* every run that a lost store has signed. Without
+//! a live account nothing can be ordered, and the voters attest their log lengths instead. It continues a join or leave from
+//! a backup only if the account's history does not supersede it, and otherwise reports it as withdrawn.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,20 +61,27 @@ impl Attestation {
 }
 
 impl Engine {
-    /// Returns whether the ledger may lack entries of another store of this key, and no quorum has vouched for it since
-    /// recovery started. No entry follows a dissolution or an expulsion.
-    pub(super) fn is_unattested(&self) -> bool {
+    /// Returns whether another store of this key may have signed entries that the ledger lacks, and that have executed or still
+    /// can. No entry follows a dissolution or an expulsion, and none of an archived account executes without a revival.
+    fn is_unfenced(&self) -> bool {
+        let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         !(self.signer.is_verified()
             || self.recovery.is_fresh
             || self.recovery.proof.has_ordered_entry()
-            || self.recovery.attestation.is_complete
+            || is_archived && self.recovery.attestation.is_complete
             || self.ledger.is_dissolved()
             || self.find_own_account_state().is_some_and(|account| account.is_expelled()))
     }
 
-    /// Like [`Self::is_unattested`], if the rollback counter has shown that another store existed.
-    pub(super) fn is_unattested_backup(&self) -> bool {
-        self.signer.is_restored && self.is_unattested()
+    /// Like [`Self::is_unfenced`], and no quorum has attested its log length since recovery started.
+    pub(super) fn is_unattested(&self) -> bool {
+        self.is_unfenced() && !self.recovery.attestation.is_complete
+    }
+
+    /// Like [`Self::is_unfenced`], if the rollback counter has shown that another store existed, or if this store finds the
+    /// account of a former member.
+    pub(super) fn is_unfenced_backup(&self) -> bool {
+        self.is_unfenced() && (self.signer.is_restored || self.is_account_closed() && !self.is_customer())
     }
 
     /// Returns whether the pending join has another admission than `admission`, and its refusal awaits an attestation.
@@ -104,7 +111,7 @@ impl Engine {
 
     pub(super) fn send_attestation_query(&mut self) {
         let is_needed = self.recovery.attestation.is_join_refused && self.is_unattested()
-            || self.is_unattested_backup() && self.is_account_closed()
+            || self.is_unfenced_backup() && self.is_account_closed() && self.get_own_account().is_none()
             || self.is_refresh_unattested();
         if !is_needed || !self.recovery.is_ready || !self.check_timer(self.recovery.attestation.next_query_at) {
             return;

@@ -230,7 +230,7 @@ impl Engine {
         let mut pending = self.outbox.iter_operations(self.get_final_nonce());
         let is_pending = pending.any(|operation| matches!(operation, Operation::Barrier { .. } | Operation::Leave));
         drop(pending);
-        if self.needs_freshness_proof() && !is_pending && !self.is_account_closed() {
+        if self.needs_freshness_proof() && !is_pending && !self.is_closure_confirmed() {
             let barrier = Operation::Barrier { salt: self.rng.random() };
             if self.recovery.is_fresh {
                 self.recovery.proof.record_salted_entry(barrier.clone());

@@ -94,7 +94,7 @@ impl Engine {
             Phase::Left => matches!(self.get_request_origin(), Some(RequestOrigin::Backup { .. })),
             phase => phase == Phase::Leaving,
         };
-        is_state_restored && self.is_account_closed() && self.is_unattested_backup() && !self.is_customer()
+        is_state_restored && self.is_account_closed() && self.is_unfenced_backup() && !self.is_customer()
     }
 
     /// Returns whether this node has asked for a vote, so that the group may have added it to the roster since.

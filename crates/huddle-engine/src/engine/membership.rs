@@ -169,16 +169,16 @@ impl Engine {
             return Ok(());
         }
         // A lost store may have reopened an account that this one shows as leaving or closed.
-        let is_unattested = self.is_unattested_backup();
-        if !self.local.is_leaving || is_unattested || self.may_have_superseded_request() {
-            if !self.local.is_leaving && !is_unattested {
+        let is_unfenced = self.is_unfenced_backup();
+        if !self.local.is_leaving || is_unfenced || self.may_have_superseded_request() {
+            if !self.local.is_leaving && !is_unfenced {
                 self.check_can_submit()?;
             }
             self.refund_displayed_sales()?;
             self.save_pending_handover();
-            let origin = is_unattested.then_some(RequestOrigin::LeaveAfterRestore);
+            let origin = is_unfenced.then_some(RequestOrigin::LeaveAfterRestore);
             self.save_membership_request(self.local.join.clone(), true, origin)?;
-            if is_unattested && self.is_account_closed() {
+            if is_unfenced && self.is_account_closed() {
                 self.restart_lifecycle();
             }
             self.update_phase();
@@ -235,7 +235,7 @@ impl Engine {
     /// Returns whether a lost store may have closed the account, and no pending join would reopen it.
     fn may_lack_leave(&self) -> bool {
         let has_new_join = self.local.join.is_some() && !self.has_restored_request();
-        (self.is_unattested_backup() || self.may_have_superseded_request()) && !has_new_join && !self.has_ended()
+        (self.is_unfenced_backup() || self.may_have_superseded_request()) && !has_new_join && !self.has_ended()
     }
 
     /// Reopens the account, with its closing balance and the role of `admission`, if it [needs that](Self::may_need_rejoin).
@@ -486,7 +486,6 @@ impl Engine {
 
     /// Ends a leave if the ledger shows that a later store of this key has joined again.
     fn detect_foreign_rejoin(&mut self) {
-        self.lifecycle.was_closed |= self.is_account_closed();
         if self.is_closure_confirmed() && self.is_leaving_after_restore() {
             self.replace_request_origin(None);
             self.schedule_sync();
@@ -511,6 +510,7 @@ impl Engine {
             self.lifecycle.phase = Phase::Archived;
             return;
         }
+        self.lifecycle.was_closed |= self.is_account_closed();
         if self.awaits_last_report() {
             return;
         }

@@ -68,7 +68,7 @@ impl Engine {
 
     /// Returns whether the roster may hold this key, although its restored store shows that it has left.
     pub(super) fn may_have_lost_vote(&self) -> bool {
-        self.is_unattested_backup() && !self.is_customer() || self.has_lost_voter_id()
+        self.is_unfenced_backup() && !self.is_customer() || self.has_lost_voter_id()
     }
 
     /// Sets the prefix to reach from what neighbors claim.

@@ -290,9 +290,9 @@ impl Engine {
         self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
     }
 
-    /// Returns whether the account is closed, and no lost store can have reopened it.
+    /// Returns whether the account is closed, and no lost store has reopened it or still can.
     pub(super) fn is_closure_confirmed(&self) -> bool {
-        self.is_account_closed() && !self.is_unattested_backup()
+        self.is_account_closed() && !self.is_unfenced_backup()
     }
 
     /// Returns whether this node's ledger is recent enough to refuse `request` under `id`, as far as it knows.
@@ -354,6 +354,9 @@ impl Engine {
             self.assign_nonces()?;
             self.void_withdrawn_requests(self.outbox.get_assignment_count() > assignment_count);
             self.queue_departure();
+        }
+        if archived_account.is_none() && self.is_account_closed() && self.is_unfenced_backup() {
+            self.queue_barrier();
         }
         self.creator.is_rule_stale |= self.lifecycle.prerequisites != earlier_prerequisites;
         if self.outbox.has_changes() {

@@ -146,6 +146,11 @@ impl Scenario {
         }
     }
 
+    fn has_neighbor_carried_join(&mut self) -> bool {
+        let events = self.network.devices[NEIGHBOR].engine.list_recent_events(usize::MAX);
+        events.iter().any(|event| event.entry_count > 0 && !event.is_ordered)
+    }
+
     fn get_withdrawn_request(&self) -> Option<MembershipRequest> {
         self.network.devices[MEMBER].engine.get_status(self.network.now).withdrawn_request
     }
@@ -261,6 +266,32 @@ fn backup_with_a_closed_account_is_needed_until_an_attestation() {
         assert!(is_needed(&scenario, 0) && !is_needed(&scenario, 25), "has_rejoined = {has_rejoined}");
         scenario.assert_outcome(has_rejoined);
         assert!(!is_needed(&scenario, 0), "has_rejoined = {has_rejoined}");
+    }
+}
+
+/// Bug 1215. The other voters are a quorum without [`NEIGHBOR`], and know nothing of the `Join` in its event.
+#[test]
+fn member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply() {
+    for (has_counter, is_isolated) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut scenario = Scenario::with_member();
+        scenario.request_leave();
+        scenario.wait_for_phase(Phase::Left);
+        let backup = scenario.create_backup();
+        scenario.topology = Topology::MemberWithNeighbor;
+        scenario.request_join();
+        scenario.wait_until(Scenario::has_neighbor_carried_join);
+        match has_counter {
+            true => scenario.restore_backup(backup),
+            false => scenario.restore_without_counter(backup),
+        }
+        if is_isolated {
+            scenario.topology = Topology::NeighborIsolated;
+            scenario.wait_until(|scenario| {
+                scenario.network.devices[MEMBER].engine.get_status(scenario.network.now).is_current
+            });
+        }
+        // The lost store's `Join` applies only if the group orders it before the new store's `Barrier`.
+        scenario.assert_outcome(!is_isolated);
     }
 }
 
