@@ -11,7 +11,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a client call was refused. A refused call changes nothing, except with [`Error::NotSynced`]. An error says nothing
 /// about what an earlier call with the same submission id did, on this store or on another.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message documents its variant")]
 pub enum Error {
     #[error("invalid {parameter}: {reason}")]

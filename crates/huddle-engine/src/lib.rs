@@ -6,9 +6,11 @@
 #[cfg(feature = "uniffi")]
 pub mod bindings;
 mod carry;
+mod chain_wait;
 mod clock;
 mod commit_pipeline;
 mod config;
+mod context;
 mod debts;
 mod engine;
 mod error;
@@ -17,17 +19,22 @@ mod freshness;
 mod late_sales;
 mod log_replication;
 pub mod message;
+mod node_view;
 mod outbox;
 mod pending_pool;
+mod planner;
 mod presence;
+mod reader;
 mod report;
 mod request;
 mod signer;
 mod silence;
 mod stall_clock;
+mod statements;
 mod tables;
 mod ticket_store;
 mod till;
+mod unordered;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};

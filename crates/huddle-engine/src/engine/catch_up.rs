@@ -54,11 +54,6 @@ impl Contact {
 }
 
 impl Engine {
-    /// Returns false for a joiner until its first checkpoint, during which `self.ledger` is only the genesis state.
-    pub(super) fn has_ledger(&self) -> bool {
-        self.local.min_voter_id.is_some() || self.store.get_certified_state().is_some()
-    }
-
     pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
         // Citations come late during a stall, although the channel may be idle.
         let max_round_trip = if self.link.is_broadcast() { 2 * self.gossip.get_period() } else { Duration::MAX };

@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Account, Instant, Item, Operation, PeerId, StallCode, codec};
+use huddle_types::{Instant, Item, Operation, PeerId, StallCode, codec};
 use rand::RngExt;
 
 use super::Engine;
 use crate::outbox::ClientRequest;
-use crate::till::{self, Till};
-use crate::{Error, Request, Result};
+use crate::till::Till;
+use crate::{Error, Request, Result, till};
 
 /// Gossip has brought an idle customer level by then, unless it is stuck.
 const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -177,24 +177,6 @@ impl Engine {
         }
         let (_, since) = *self.creator.unordered_since.get_or_insert((height, self.now));
         self.get_roster_last_heard() > Some(since + IDLE_BLOCK_TIMEOUT)
-    }
-
-    pub(super) fn is_customer(&self) -> bool {
-        match (self.order.own_account, &self.local.join) {
-            (Some(account), _) if self.ledger.is_archived(account) => {
-                let archived = self.store.get_archived_account(account).ok().flatten();
-                archived.is_some_and(|archived| archived.account.extension.is_customer) && !self.ledger.is_host(account)
-            }
-            (Some(account), None) => self.ledger.is_customer(account),
-            // No join changes the role of an open account that is not a customer's.
-            (Some(account), _)
-                if !self.ledger.is_customer(account) && self.get_own_account().is_some_and(Account::is_open) =>
-            {
-                false
-            }
-            (_, Some(join)) => self.ledger.genesis().admits_as_customer(&join.admission.credential),
-            (None, None) => false,
-        }
     }
 
     /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has

@@ -13,7 +13,6 @@ use huddle_store::Store;
 use huddle_types::{Destination, Event, EventBody, Instant, SecretKey, Transmit};
 use rand::rngs::ChaCha20Rng;
 
-use super::Engine;
 use crate::message::Message;
 
 /// Observes and alters an engine's traffic, for tests of its peers. Each default method changes nothing.
@@ -90,35 +89,4 @@ pub struct HookContext<'a> {
 #[inline(always)]
 pub(super) fn get_hook(hook: &mut Option<Box<dyn Hook>>) -> Option<&mut (dyn Hook + 'static)> {
     if cfg!(feature = "hook") { hook.as_deref_mut() } else { None }
-}
-
-impl Engine {
-    /// Returns the id under which this node votes, with which a test can forge its messages.
-    pub fn get_voter_id(&self) -> Option<huddle_types::VoterId> {
-        self.ledger.roster().find_voter_by_key(&self.key).map(|voter| voter.id)
-    }
-
-    /// Installs `hook` until the engine stops, replacing any earlier one.
-    #[cfg(feature = "hook")]
-    #[inline(never)] // `.ci/hook` looks for its symbol.
-    pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
-        self.begin_call(now);
-        self.hook = Some(hook);
-    }
-
-    pub(super) fn call_hook<T>(&mut self, call: impl FnOnce(&mut dyn Hook, &mut HookContext) -> T) -> Option<T> {
-        let hook = get_hook(&mut self.hook)?;
-        let mut context = HookContext {
-            now: self.now,
-            secret_key: &self.secret_key,
-            ledger: &self.ledger,
-            store: &self.store,
-            gossip: &self.gossip,
-            link: &mut self.link,
-            ordered_events: &self.order.recently_ordered,
-            rng: &mut self.rng,
-            counters: &mut self.counters,
-        };
-        Some(call(hook, &mut context))
-    }
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
-    AccountId, AccountStatus, Admission, Credential, Instant, Invite, InviteSecret, Join, KeySeed, MAX_VOTERS, Name,
-    Operation, Rejection, RosterPin, Voter,
+    AccountStatus, Admission, Credential, Instant, Invite, InviteSecret, Join, KeySeed, MAX_VOTERS, Name, Operation,
+    Rejection, RosterPin, Voter,
 };
 use rand::RngExt;
 
@@ -16,7 +16,7 @@ use self::presence_check::PresenceCheck;
 use super::Engine;
 use super::attestation::RequestOrigin;
 use super::handover::Handover;
-use super::submissions::prerequisites::Prerequisites;
+use crate::message::Prerequisites;
 use crate::outbox::SubmissionIndex;
 use crate::{Error, Phase, Result, SubmissionId, WaitReason};
 
@@ -276,14 +276,6 @@ impl Engine {
         self.store.discard_foreign_records()?;
         self.delete_headers();
         Ok(self.sync_store()?)
-    }
-
-    pub(super) fn get_host_account(&self) -> Result<AccountId> {
-        match self.order.own_account.filter(|&account| self.ledger.is_host(account)) {
-            Some(account) => Ok(account),
-            None if self.is_current() => Err(Error::PermissionDenied { role: "host" }),
-            None => Err(Error::NotCaughtUp),
-        }
     }
 
     pub(super) fn has_pending_leave(&self) -> bool {

@@ -1,43 +1,5 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
-mod admission;
-mod arrivals;
-mod attestation;
-mod barrier;
-mod beacon;
-mod carrying;
-mod catch_up;
-mod clock_correction;
-mod creation;
-mod customer;
-mod entry_view;
-mod evidence;
-mod gaps;
-mod handover;
-mod hook;
-mod kitty;
-mod lost_submissions;
-mod membership;
-mod monitor;
-mod ordering;
-mod pause;
-mod payment_requests;
-mod pending_joins;
-mod purchases;
-mod queries;
-mod recovery;
-mod renewal;
-mod replacement_ping;
-mod replication;
-mod requests;
-mod signing;
-mod stall;
-mod start;
-mod statements;
-mod submissions;
-mod tickets;
-mod watchdog;
-
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -50,12 +12,11 @@ use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkEvent, Recipient, Sender};
 use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
-use huddle_types::{Account, Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
+use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
-pub use self::barrier::Barrier;
-pub use self::hook::{Hook, HookContext};
 use crate::carry::{CarrySchedule, ItemQueue};
+use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
 use crate::commit_pipeline::{CommitPipeline, DurableState};
 use crate::late_sales::LateSales;
@@ -69,6 +30,44 @@ use crate::signer::Signer;
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::till::Till;
 use crate::{Error, FailureStore, Fault, Notification, Phase, Result, TicketStore};
+
+#[macro_use]
+mod contexts;
+
+mod admission;
+mod arrivals;
+mod attestation;
+mod barrier;
+mod beacon;
+mod carrying;
+mod catch_up;
+mod clock_correction;
+mod creation;
+mod customer;
+mod evidence;
+mod handover;
+mod hook;
+mod kitty;
+mod lost_submissions;
+mod membership;
+mod monitor;
+mod ordering;
+mod pause;
+mod purchases;
+mod queries;
+mod recovery;
+mod renewal;
+mod replacement_ping;
+mod replication;
+mod signing;
+mod stall;
+mod start;
+mod submissions;
+mod tickets;
+mod watchdog;
+
+pub use self::barrier::Barrier;
+pub use self::hook::{Hook, HookContext};
 
 const STORAGE_FAULT_CODE: &str = "storage_failed";
 
@@ -112,7 +111,9 @@ pub struct Engine {
     pending_pool: PendingPool,
     progress: Progress,
     barriers: barrier::Barriers,
-    certification: statements::Certification,
+    chain_wait: ChainWait,
+    /// The log's length when this node last requested a checkpoint.
+    requested_checkpoint_length: u64,
     arrivals: arrivals::Arrivals,
     commits: CommitPipeline,
     contact: catch_up::Contact,
@@ -248,10 +249,6 @@ impl Engine {
     /// Returns whether the group's version precedes 5. Such an engine only replays its store and answers queries.
     pub fn is_archive(&self) -> bool {
         !self.ledger.genesis().is_v5()
-    }
-
-    fn check_not_archive(&self) -> Result<()> {
-        if self.is_archive() { Err(Error::GroupArchived) } else { Ok(()) }
     }
 
     /// Does everything that is due, and computes the next deadline.
@@ -499,7 +496,9 @@ impl Engine {
             Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
-            Ok(Message::ChainMissing(signed)) => self.handle_missing_chain(&signed),
+            Ok(Message::ChainMissing(signed)) => {
+                with_context!(self, |context| self.chain_wait.handle_missing_chain(context, &signed))
+            }
             Ok(Message::Replication(message)) => self.handle_replication_message(sender, message),
             Ok(Message::LostStore(signature)) => self.handle_loss_report(sender, &signature),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
@@ -568,11 +567,6 @@ impl Engine {
 
     fn increment_counter(&mut self, name: &'static str) {
         *self.counters.entry(name).or_default() += 1;
-    }
-
-    /// Returns this node's account, unless it is not open yet or is archived.
-    fn get_own_account(&self) -> Option<&Account> {
-        self.ledger.get_account(self.order.own_account?)
     }
 
     fn save_local_state(&mut self) {

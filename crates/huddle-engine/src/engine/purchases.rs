@@ -9,19 +9,17 @@ use std::time::Duration;
 use huddle_ledger::{CLOCK_TOLERANCE_S, MAX_CLOCK_LEAD_S};
 use huddle_link::{MemberId, Recipient, Sender};
 use huddle_store::Result as StoreResult;
-use huddle_types::{
-    Amount, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Ticket, TimestampMs, Voter,
-};
+use huddle_types::{Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms, Rejection, Voter};
 use rand::RngExt;
 
 use super::Engine;
 use super::clock_correction::ClockCorrection;
-use super::requests::Unprepared;
 use crate::carry::HeldItem;
-use crate::message::Message;
+use crate::message::{ClockQuery, ClockReply, Message};
 use crate::outbox::{Expiry, SubmissionIndex};
-use crate::stall_clock::{ClockQuery, ClockReply, PRESENCE_TIMEOUT, StallClock};
-use crate::{Error, Request, Result, SubmissionState};
+use crate::planner::Unprepared;
+use crate::stall_clock::{PRESENCE_TIMEOUT, StallClock};
+use crate::{Error, Request, Result};
 
 /// For how long a voter's frame shows that it is present, in a busy group of several. A purchase that is signed
 /// after the quorum is lost stays pending until it returns, so this is short, and an idle group is always asked.
@@ -47,21 +45,17 @@ impl Request {
         matches!(self, Self::Purchase { .. })
     }
 
-    fn get_chosen_ticket(&self) -> Option<PublicKey> {
+    pub(crate) fn get_chosen_ticket(&self) -> Option<PublicKey> {
         if let Self::Purchase { ticket, .. } = self { *ticket } else { None }
     }
 }
 
 impl Engine {
-    pub(super) fn get_wall_time_ms(&self) -> TimestampMs {
-        self.wall_clock.get_event_timestamp_ms(self.now)
-    }
-
     /// Starts the timeout of the new submission `index`, if it lapses.
     pub(super) fn start_expiry(&mut self, index: SubmissionIndex) {
         let timeout_s = match self.outbox.get_request(index).map(|client| &client.request) {
             Some(Request::Purchase { timeout_s, .. }) => *timeout_s,
-            Some(Request::Transfer { amount, .. }) if self.needs_draw(*amount) => None,
+            Some(Request::Transfer { amount, .. }) if self.planner().needs_draw(*amount) => None,
             _ => return,
         };
         if self.outbox.iter_expiring().all(|(_, request, _, is_signed)| is_signed || request.is_purchase()) {
@@ -79,36 +73,9 @@ impl Engine {
         self.outbox.get_or_insert_expiry(index, Expiry { submitted_ms: self.get_wall_time_ms(), timeout_s })
     }
 
-    /// Returns whether `request` must wait for the result of an earlier purchase.
-    fn is_second_attempt(&self, request: &Request) -> bool {
-        request.is_purchase() && self.has_signed_purchase()
-    }
-
-    fn has_signed_purchase(&self) -> bool {
-        self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
-    }
-
-    /// Returns whether `request`, a payment of `amount`, must wait for the pending entries that its draws depend on.
-    /// Transfers do not wait for each other: at one per ordering delay, a steady load would queue until it lapses.
-    fn must_await_pending_entries(&self, request: &Request, amount: Amount) -> bool {
-        self.are_draws_undetermined(amount)
-            && (request.is_purchase() || self.has_signed_purchase() || self.has_invalid_pending_draw())
-    }
-
-    /// Returns whether the new `request` would supersede a purchase that is not signed.
-    fn would_supersede_purchase(&self, request: &Request) -> bool {
-        request.is_purchase() && self.outbox.iter_unassigned().any(|(_, client)| client.request.is_purchase())
-    }
-
-    /// Returns an applied purchase that clients still see as pending, if the new `request` is a purchase too.
-    pub(super) fn find_unreported_purchase(&self, request: &Request) -> Option<&Request> {
-        let mut applied = self.iter_withheld_results().filter(|view| view.state == SubmissionState::Applied);
-        request.is_purchase().then(|| applied.find(|view| view.request.is_purchase()))?.map(|view| &view.request)
-    }
-
     /// Returns the key of this stall's vendor.
     pub fn get_vendor_key(&self) -> Option<PublicKey> {
-        self.ledger.genesis().extension.vendor.as_ref().map(|proof| proof.key)
+        self.node().get_vendor_key()
     }
 
     /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
@@ -120,7 +87,7 @@ impl Engine {
         }
         // A purchase that awaits its sync counts too, although clients do not see it yet.
         let has_pending_purchase = self.outbox.iter_expiring().any(|(_, request, ..)| request.is_purchase())
-            || self.iter_unreported_results().any(|view| view.request.is_purchase());
+            || self.reader().iter_unreported_results().any(|view| view.request.is_purchase());
         if !self.has_ended() && has_pending_purchase {
             return Err(Error::PurchasePending(*self.ledger.group()));
         }
@@ -132,19 +99,6 @@ impl Engine {
         self.begin_call(now);
         indices.into_iter().try_for_each(|index| self.withdraw_submission(index, Rejection::Superseded))?;
         self.sync_for_client(|_| ())
-    }
-
-    /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing. A purchase
-    /// that would supersede another must be covered even if the pending entries apply.
-    pub(super) fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
-        if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
-            && !self.is_second_attempt(request)
-            && !self.is_return_pending()
-            && (self.would_supersede_purchase(request) || !self.must_await_pending_entries(request, transfer.amount))
-        {
-            self.predict_draws(transfer, request.get_chosen_ticket())?;
-        }
-        Ok(())
     }
 
     /// Gives `operation`, which is that of submission `index`, the draws and the deadline that it needs.
@@ -161,20 +115,20 @@ impl Engine {
             return Err(Unprepared::Waiting);
         }
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
-        if self.must_await_pending_entries(request, transfer.amount) {
+        if self.planner().must_await_pending_entries(request, transfer.amount) {
             return Err(Unprepared::UndeterminedDraws);
         }
-        if !self.outbox.has_expiry(index) && !self.needs_draw(transfer.amount) {
+        if !self.outbox.has_expiry(index) && !self.planner().needs_draw(transfer.amount) {
             return Ok(Operation::Transfer(transfer));
         }
         let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
-        let can_sign = !self.is_second_attempt(request) && !self.may_lack_signed_entries();
+        let can_sign = !self.planner().is_second_attempt(request) && !self.planner().may_lack_signed_entries();
         let is_confirmed = !self.purchases.unconfirmed_submissions.contains_key(&index);
         let clock_s = self.read_group_clock_s().filter(|_| can_sign && is_confirmed);
         let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
         let chosen_ticket = request.get_chosen_ticket();
-        if self.needs_unchecked_ticket(&transfer, chosen_ticket) {
+        if self.planner().needs_unchecked_ticket(&transfer, chosen_ticket) {
             return Err(Unprepared::Waiting);
         }
         let draws = match self.sign_draws(&transfer, chosen_ticket, deadline_s) {
@@ -183,16 +137,6 @@ impl Engine {
         };
         self.signer.record_purchase();
         Ok(Operation::Purchase(Box::new(Purchase { transfer, terms: PurchaseTerms { draws, deadline_s } })))
-    }
-
-    /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered, and
-    /// before `deadline_s`.
-    pub(super) fn is_last_draw_expiring(&self, ticket: &Ticket, deadline_s: u32) -> bool {
-        let clock_s = self.purchases.clock.get_clock_s(self.now).unwrap_or(self.ledger.get_block_clock_s());
-        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
-        let last = pending.rfind(|operation| operation.get_draws().iter().any(|draw| draw.ticket == *ticket));
-        let Some(Operation::Purchase(last)) = last else { return false };
-        last.terms.deadline_s < deadline_s && last.terms.deadline_s.saturating_sub(clock_s) <= CLOCK_TOLERANCE_S
     }
 
     /// Returns the group's clock, if a quorum was heard recently.
@@ -289,7 +233,7 @@ impl Engine {
     /// Asks the voters for the group's clock, if an own payment waits for it or a held one for a quorum.
     pub(super) fn query_group_clock(&mut self) {
         let is_waiting = (self.outbox.iter_expiring()).any(|(index, request, _, is_signed)| {
-            !is_signed && !self.is_second_attempt(request) && self.find_refusal(index).is_none()
+            !is_signed && !self.planner().is_second_attempt(request) && self.find_refusal(index).is_none()
         });
         let is_needed = is_waiting && self.read_group_clock_s().is_none()
             || self.get_carrier_query_time().is_some_and(|time| self.check_timer(time));

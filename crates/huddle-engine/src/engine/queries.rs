@@ -1,18 +1,20 @@
-//! Read-only calls.
-
-mod accounts;
-mod fingerprints;
+//! The calls that read the group's state or export proofs of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_ledger::Ledger;
-use huddle_store::Direction;
-use huddle_types::{Amount, Event, GroupId, GroupKey, Instant, Item, LogRecord, Operation, Position, Voter};
-use serde_json::{Value, json};
+use huddle_types::{AccountId, Amount, EntryOrigin, GroupId, GroupKey, Instant, Position, Voter};
 
 use super::Engine;
+use crate::node_view::NodeView;
+use crate::outbox::ClientRequest;
+use crate::reader::diagnostics::{collect_metrics, list_recent_events};
+use crate::reader::lost_stores::compute_fingerprints;
+use crate::statements::{Journal, StatementBuilder, replay_durable_journal};
+use crate::unordered::iter_carried_joins;
 use crate::{
-    AccountLabel, Balance, EntryPage, Error, EventView, LogHead, MemberView, Metrics, PageQuery, Phase, Result, Status,
+    AccountLabel, AccountList, Balance, DebtReport, EntryPage, EntryView, Error, EventView, LogHead, MemberView,
+    Metrics, PageQuery, PaymentRequestView, PendingJoin, Phase, Request, Result, StatementView, Status, SubmissionId,
+    SubmissionView,
 };
 
 impl Engine {
@@ -72,30 +74,8 @@ impl Engine {
                 .filter(|_| !matches!(self.lifecycle.phase, Phase::Left | Phase::Archived)),
             is_offline: false,
             withdrawn_request: self.find_withdrawn_request(),
-            pending_count: (self.outbox.get_request_count() + self.iter_unreported_results().count()) as u32,
+            pending_count: (self.outbox.get_request_count() + self.reader().iter_unreported_results().count()) as u32,
         }
-    }
-
-    /// Returns this account's final and spendable balance.
-    pub fn get_balance(&self) -> Balance {
-        let member = self.order.own_account.and_then(|id| self.report.members.get(&id));
-        let read_archived = || self.store.get_archived_account(self.order.own_account?).ok().flatten();
-        let final_balance =
-            member.map(|member| member.balance).or_else(|| Some(read_archived()?.account.balance)).unwrap_or(0);
-        let assigned = self.outbox.iter_operations(self.report.own_nonce).map(Operation::get_debit);
-        let unassigned = self.outbox.iter_unassigned().map(|(_, client)| self.estimate_debit(&client.request));
-        let unreported = self.iter_unreported_results().map(|view| self.get_unreported_debit(view));
-        let pending_outgoing = assigned.chain(unassigned).chain(unreported).fold(0, Amount::saturating_add);
-        let available = self.ledger.compute_spendable_funds(&self.key, final_balance);
-        let is_unfetched = self.order.own_account.is_some() && self.find_own_account_state().is_none();
-        let is_closed = self.is_account_closed() || self.is_cancelled_join() || self.ledger.is_dissolved();
-        let can_pay = !is_unfetched && !self.is_archive() && !is_closed;
-        let spendable = if can_pay { available.saturating_sub(pending_outgoing) } else { 0 };
-        // A closed account can still be refunded, and a node whose radio is off does not hear of it.
-        let is_current =
-            self.is_current() && !is_unfetched && (self.ledger.is_dissolved() || !self.is_account_closed());
-        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
-        Balance { final_balance, pending_outgoing, spendable, is_current, is_refreshing }
     }
 
     /// Returns what a purchase can spend before it draws on tickets. It reopens an account that has left.
@@ -117,117 +97,244 @@ impl Engine {
         self.report.head
     }
 
+    /// Lists the joins that this node has seen, in its ledger or unverified in an event, and that
+    /// [`list_members`](Self::list_members) lacks. Such a join may be final at the newcomer already.
+    pub fn list_pending_joins(&self) -> Vec<PendingJoin> {
+        let mut names =
+            BTreeMap::from_iter(iter_carried_joins(&self.consensus).map(|(key, _, join)| (key, &join.name)));
+        names.extend(self.ledger.iter_accounts().map(|account| (account.key, &account.name)));
+        for member in self.report.members.values() {
+            names.remove(&member.key);
+        }
+        names.into_iter().map(|(key, name)| PendingJoin { key, name: name.to_string() }).collect()
+    }
+
+    /// Returns this account's final and spendable balance.
+    pub fn get_balance(&self) -> Balance {
+        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
+        self.reader().get_balance(self.is_cancelled_join(), is_refreshing)
+    }
+
+    /// Like [`Self::list_members`], but includes the archived accounts. It starts to fetch those that this node lacks.
+    pub fn list_accounts(&mut self, now: Instant) -> Result<AccountList> {
+        self.begin_call(now);
+        let list = self.reader().list_accounts()?;
+        for id in list.missing_ids.iter().map(|&id| AccountId(id)).filter(|&id| self.ledger.is_archived(id)) {
+            self.catch_up.request_revival_proof(self.now, id);
+        }
+        Ok(list)
+    }
+
     /// Returns the head that the log had at `length` entries.
     pub fn get_log_head_at(&self, length: u64) -> Result<LogHead> {
-        let root = if length <= self.report.head.length { self.store.compute_log_root(length)? } else { None };
-        Ok(LogHead { length, root: root.ok_or(Error::LogUnavailable { position: length.saturating_sub(1) })? })
+        self.reader().get_log_head_at(length)
     }
 
     /// Reads a page of the group's log. It stops before an entry that this node lacks, and fails with
     /// [`Error::LogUnavailable`] or [`Error::LogDiscarded`] if it starts at one.
     pub fn read_log(&self, query: PageQuery) -> Result<EntryPage> {
-        let positions = self.select_positions(query, self.replication.get_log_gaps())?;
-        let cursor = if query.is_descending { positions.end } else { positions.start };
-        let limit = (positions.end - positions.start).min(query.limit as u64) as usize;
-        let records = self.store.read_log(cursor, get_direction(query), limit)?;
-        if records.is_empty() && limit > 0 {
-            // A discard that failed has recorded no gap.
-            return Err(self.create_gap_error(cursor - u64::from(query.is_descending)));
-        }
-        self.build_page(query, records)
+        self.reader().read_log(query)
     }
 
     /// Like [`Self::read_log`], for the final entries that involve this account. It never skips one.
     pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
-        let positions = self.select_positions(query, self.replication.get_history_gaps())?;
-        self.build_page(query, self.store.read_own_records(positions, get_direction(query), query.limit)?)
+        self.reader().read_history(query)
     }
 
     /// Returns the first position at which an entry that involves this account may not be fetched yet.
     pub fn find_history_gap(&self) -> Option<Position> {
-        self.replication
-            .get_history_gaps()
-            .first()
-            .map(|gap| gap.start)
-            .filter(|&start| start < self.report.head.length)
+        self.reader().find_history_gap()
     }
 
     /// Returns the first position that awaits backfill or was discarded.
     pub fn find_log_gap(&self) -> Option<Position> {
-        self.replication.get_log_gaps().first().map(|gap| gap.start)
+        self.reader().find_log_gap()
     }
 
-    pub(super) fn build_page(&self, query: PageQuery, records: Vec<(Position, LogRecord)>) -> Result<EntryPage> {
-        let mut page =
-            EntryPage { entries: Vec::new(), next_cursor: query.cursor, is_current: self.get_balance().is_current };
-        let mut labels = self.store.read_labels(&records.iter().map(|(position, _)| *position).collect::<Vec<_>>())?;
-        for (position, record) in records.iter().filter(|(position, _)| *position < self.report.head.length) {
-            let submission_id = labels.remove(position).and_then(|label| label.try_into().ok());
-            page.entries.push(self.build_entry_view(*position, record, submission_id)?);
-            page.next_cursor = position + u64::from(!query.is_descending);
-        }
-        Ok(page)
+    /// Like [`Self::read_history`], for the entries that this account submitted. It skips gaps, because a submission of
+    /// this store is pending until its entry is fetched, and fails with [`Error::LogUnavailable`] while an entry of a
+    /// lost store may be missing. A page may be short or empty: there is no more once `next_cursor` stops changing.
+    pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
+        self.reader().read_submitted_entries(query)
+    }
+
+    /// Returns why the entry at `position`, which lies in a gap, cannot be read.
+    pub fn create_gap_error(&self, position: Position) -> Error {
+        self.reader().create_gap_error(position)
+    }
+
+    /// Like [`Self::read_log`], but returns only the entries that have an order number. It scans a bounded part of the
+    /// log, so a page may be short or empty: there is no more only once `next_cursor` stops changing.
+    pub fn read_sales(&self, query: PageQuery) -> Result<EntryPage> {
+        self.reader().read_sales(query)
+    }
+
+    /// Returns the newest 100 [late sales](LateSaleView) that are neither accepted nor refunded, newest first.
+    pub fn list_late_sales(&self) -> Result<Vec<EntryView>> {
+        self.reader().list_late_sales()
+    }
+
+    /// Returns this group's part of who owes whom: its ledger, followed by every pending entry that this node holds. The
+    /// report also says whether each of this group's `origins`, which has at least the given position, is applied.
+    pub fn build_debt_report(&self, origins: &[(EntryOrigin, Position)]) -> Result<DebtReport> {
+        self.reader().build_debt_report(origins, &self.consensus, &self.pending_pool)
+    }
+
+    /// Returns the payment requests that this account made or has an unpaid share in, oldest first, with their unpaid
+    /// shares only. They stay listed once the group is dissolved.
+    pub fn list_payment_requests(&self) -> Result<Vec<PaymentRequestView>> {
+        self.reader().list_payment_requests()
+    }
+
+    /// Returns the payment request at `position` with all its shares, whether or not it is still open.
+    pub fn get_payment_request(&self, position: Position) -> Result<PaymentRequestView> {
+        self.reader().get_payment_request(position)
+    }
+
+    /// Returns the answer to a [`queue_submission`](Self::queue_submission) that succeeded, or `None` until a later
+    /// [`Notification::SubmissionsSynced`](crate::Notification::SubmissionsSynced).
+    pub fn get_acknowledgement(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
+        self.reader().get_acknowledgement(id, request)
+    }
+
+    /// Fails if the new submission `id` needs an account, entry, role or funds that this node lacks. That is final only
+    /// after a [barrier](Self::request_barrier), so [`queue_submission`](Self::queue_submission) keeps such a request.
+    pub fn check_references(&self, id: &SubmissionId, request: &Request) -> Result<()> {
+        self.reader().check_references(id, request)
+    }
+
+    /// Returns the submission with this `id`.
+    pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
+        self.reader().get_submission(id)
+    }
+
+    /// Returns the pending submissions that are not withdrawn, oldest first. They include those whose sync has failed,
+    /// which may still execute.
+    pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
+        self.reader().list_pending_submissions()
+    }
+
+    /// Returns the [withdrawn](SubmissionView::is_withdrawn) submissions, oldest first.
+    pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.reader().list_withdrawn_submissions()
+    }
+
+    /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
+    pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
+        self.reader().list_failed_submissions()
+    }
+
+    /// Returns the values of which [`Self::list_submission_fingerprints`] has one if `request` was submitted under `id`.
+    pub fn compute_submission_fingerprints(id: SubmissionId, request: Request) -> [[u8; 6]; 4] {
+        compute_fingerprints(ClientRequest { id, request })
+    }
+
+    /// Returns whether submission `id` is applied or may turn out to be, in which case no other group may get its id.
+    pub fn may_have_applied(&self, id: &SubmissionId) -> Result<bool> {
+        self.reader().may_have_applied(id)
+    }
+
+    /// Returns whether another store of this key may have submitted an entry that clients cannot read from this one.
+    /// `is_key_imported` says that another device has held the key, which a customer's new store cannot tell.
+    pub fn may_hide_submitted_entries(&self, is_key_imported: bool) -> bool {
+        self.reader().may_hide_submitted_entries(is_key_imported)
+    }
+
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it, with any accounts.
+    pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
+        self.reader().has_submission(id, request)
+    }
+
+    /// Returns whether there is evidence that another store of this key made submissions that this one has yet to fetch.
+    /// A restored store is such evidence only if it `is_from_other_device`, because a device records its own ids.
+    pub fn may_lack_submissions(&self, is_from_other_device: bool) -> bool {
+        self.reader().may_lack_submissions(is_from_other_device)
+    }
+
+    /// Returns the hash of each submission's id, and the tag of each entry that a lost store executed.
+    pub fn list_submission_fingerprints(&self) -> Result<BTreeSet<[u8; 6]>> {
+        self.reader().list_submission_fingerprints()
     }
 
     /// Returns up to `limit` of the newest events that this node holds, oldest first.
     pub fn list_recent_events(&self, limit: usize) -> Vec<EventView> {
-        let ordered = &self.order.recently_ordered;
-        let ordered_hashes: BTreeSet<_> = ordered.iter().map(|event| event.hash()).collect();
-        let unordered = self.consensus.iter_live_events().filter(|event| !ordered_hashes.contains(&event.hash()));
-        let events: Vec<_> =
-            ordered.iter().map(|event| (event, true)).chain(unordered.map(|event| (event, false))).collect();
-        let newest = &events[events.len().saturating_sub(limit)..];
-        newest.iter().map(|(event, is_ordered)| build_event_view(&self.ledger, event, *is_ordered)).collect()
+        list_recent_events(&self.ledger, &self.consensus, &self.order.recently_ordered, limit)
     }
 
     /// Returns the counters and gauges of all layers.
     pub fn get_metrics(&self) -> Metrics {
-        let mut counters = BTreeMap::new();
-        flatten_counters("engine", &json!(self.counters), &mut counters);
-        flatten_counters("link", &json!(self.link.get_statistics()), &mut counters);
-        flatten_counters("gossip", &json!(self.gossip.get_statistics()), &mut counters);
-        let slots = self.consensus.statistics();
-        let slots = json!({
-            "unanimous": slots.unanimous_slot_count,
-            "certified": slots.certified_slot_count,
-            "passed": slots.passed_slot_count,
-            "voted": slots.voted_slot_count,
+        let pending_count = self.outbox.get_request_count();
+        collect_metrics(&self.counters, &self.link, &self.gossip, &self.consensus, &self.catch_up, pending_count)
+    }
+
+    /// Returns the statement of every entry that this node knows to be final. It needs no contact with the group.
+    ///
+    /// Until a returning node is current, it omits the entries that it has fetched since. Only a stall's `file` has them,
+    /// because settlement pays for the sales in it, and the till may never return.
+    ///
+    /// If the store holds the vendor's key, that signs the `file` and lists the vendor's stalls among [`Self::get_known_stalls`].
+    pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
+        self.begin_call(now);
+        self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
+        let view = self.export_durable_state(|builder| builder.build_statement_view(true))?;
+        if self.is_caught_up() || view.log_length == self.report.head.length {
+            return Ok(view);
+        }
+        match self.report.retained_statement.clone() {
+            Some(None) => Err(Error::NotCaughtUp),
+            Some(Some(retained)) if retained.log_length < view.log_length => {
+                let is_stall = self.ledger.genesis().get_takings_account().is_some();
+                Ok(if is_stall {
+                    StatementView { file: view.file, missing_sale_count: view.missing_sale_count, ..retained }
+                } else {
+                    retained
+                })
+            }
+            _ => Ok(view),
+        }
+    }
+
+    /// Returns the proof file that shows the entry at `position` to be final, and that settlement accepts as a
+    /// statement. If no checkpoint covers the entry yet, it also requests one, which makes a later receipt shorter.
+    pub fn export_receipt(&mut self, now: Instant, position: Position) -> Result<String> {
+        self.begin_call(now);
+        let record = self.get_final_record(position)?;
+        self.request_checkpoint(position);
+        self.export_durable_state(|builder| builder.build_receipt(position, record))
+    }
+
+    /// Keeps the statement of a returning node, before its first input can extend the ledger.
+    pub(super) fn retain_reported_statement(&mut self) {
+        if !self.is_caught_up() && self.report.retained_statement.is_none() {
+            // A stall's retained `file` is never returned, and its sales would make each wake take linear time.
+            let view = self.export_durable_state(|builder| builder.build_statement_view(false));
+            self.report.retained_statement = Some(view.ok());
+        }
+    }
+
+    /// An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
+    pub(super) fn sync_own_event(&mut self) -> Result<()> {
+        if self.commits.get_last_synced_event() == self.local.last_event {
+            Ok(())
+        } else {
+            self.sync_for_client(|_| {})
+        }
+    }
+
+    /// Runs `export`. If the last own event cannot be synced, `export` sees the ledger and the journal from before it.
+    fn export_durable_state<T>(&mut self, export: impl FnOnce(&mut StatementBuilder) -> Result<T>) -> Result<T> {
+        let prefix = self.sync_own_event().err().and_then(|_| {
+            let synced_event = self.commits.get_last_synced_event();
+            replay_durable_journal(self.node(), synced_event, self.report.height, self.verifier.clone())
         });
-        flatten_counters("consensus_slots", &slots, &mut counters);
-        flatten_counters("catch_up", &json!(self.catch_up.get_statistics()), &mut counters);
-        let gauges = [
-            ("live_events", self.consensus.get_live_event_count() as u64),
-            ("tracked_voters", self.gossip.count_tracked_voters() as u64),
-            ("pending_submissions", self.outbox.get_request_count() as u64),
-            ("period_ms", self.gossip.get_period().as_millis() as u64),
-            ("round_trip_ms", self.gossip.get_round_trip().as_millis() as u64),
-            ("channel_bytes_per_s", self.link.get_channel_estimate().bytes_per_s as u64),
-        ];
-        Metrics { counters, gauges: gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect() }
-    }
-}
-
-pub(super) fn get_direction(query: PageQuery) -> Direction {
-    if query.is_descending { Direction::Descending } else { Direction::Ascending }
-}
-
-fn build_event_view(ledger: &Ledger, event: &Event, is_ordered: bool) -> EventView {
-    let body = event.body();
-    let creator = ledger.roster().find_voter(body.id.voter).and_then(|voter| ledger.get_account(voter.account));
-    EventView {
-        name: creator.map(|account| account.name.to_string()).unwrap_or_default(),
-        voter: body.id.voter.0,
-        sequence: body.id.sequence,
-        parents: body.parents.iter().map(|parent| [parent.id.voter.0, parent.id.sequence]).collect(),
-        entry_count: body.payload.items.iter().map(Item::count_entries).sum::<usize>() as u32,
-        is_ordered,
-    }
-}
-
-/// Adds each integer in `value` to `counters`, named by `prefix` and the path of field names that leads to it.
-fn flatten_counters(prefix: &str, value: &Value, counters: &mut BTreeMap<String, u64>) {
-    counters.extend(value.as_u64().map(|count| (prefix.to_owned(), count)));
-    for (name, field) in value.as_object().into_iter().flatten() {
-        flatten_counters(&format!("{prefix}_{name}"), field, counters);
+        let (ledger, tail) = prefix.unzip();
+        let journal =
+            tail.map_or_else(|| self.sync_own_event().map(|()| Journal::Whole), |tail| Ok(Journal::Prefix(tail)));
+        let node = NodeView { ledger: ledger.as_ref().unwrap_or(&self.ledger), ..self.node() };
+        let mut builder = StatementBuilder::new(node, journal, self.get_known_stalls());
+        let result = export(&mut builder);
+        let outputs = builder.into_outputs();
+        self.apply_outputs(outputs);
+        result
     }
 }

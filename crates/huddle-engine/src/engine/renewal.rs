@@ -18,15 +18,12 @@ use self::loss_report::{LossReports, find_sole_voter};
 use self::notice::{Situation, build_notice};
 use self::plan::Plan;
 use super::Engine;
-use super::start::load_ledger;
 use crate::StoreNotice;
-use crate::message::Message;
+use crate::message::{Agreement, Announcement, Ballot, Claim, Message, Stage, UserConfirmation, VoterState};
 use crate::outbox::ChainHead;
-use crate::signer::negotiation::{
-    Agreement, Announcement, Ballot, LocalView, Need, Negotiation, Permission, Stage, UserConfirmation, VoterState,
-    hash_endorsement, list_voter_ids,
-};
-use crate::signer::{Claim, hash_entry};
+use crate::signer::hash_entry;
+use crate::signer::negotiation::{LocalView, Need, Negotiation, Permission, hash_endorsement, list_voter_ids};
+use crate::statements::load_ledger;
 
 /// A voter that cannot use its id says so once no block has ended for this long. Usually a quorum replaces the id first.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);

@@ -1,29 +1,15 @@
 //! A stall's sales, price codes and vendor identity.
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{
-    Amount, Checkpoint, Instant, Item, KeySeed, Position, Price, PublicKey, RecordBody, VendorIdentity,
-};
+use huddle_types::{Amount, Checkpoint, Instant, Item, KeySeed, Position, Price, PublicKey, VendorIdentity};
 use rand::RngExt;
 
 use super::Engine;
-use super::queries::get_direction;
-use super::requests::check_amount;
 use crate::late_sales::{LateSales, Role, State};
+use crate::planner::check_amount;
+use crate::reader::sales::build_late_refund_id;
 use crate::tables::VENDOR_SEED;
-use crate::{
-    EntryPage, EntryView, Error, ErrorClass, LateSaleView, PageQuery, Request, Result, SubmissionId, SubmissionState,
-};
-
-/// A sale comes with a few other entries, such as its customer's join.
-const SCANNED_ENTRIES_PER_SALE: usize = 8;
-
-/// [`Engine::list_late_sales`] returns at most this many.
-const MAX_LISTED_LATE_SALES: usize = 100;
-
-fn build_late_refund_id(position: Position) -> SubmissionId {
-    format!("late-sale-{position}").parse().expect("it has only letters, digits and hyphens")
-}
+use crate::{EntryView, Error, ErrorClass, Request, Result};
 
 impl Engine {
     /// Returns whether this device leaves the vote to the one voter of a vendor's stall. Two or three voters must all
@@ -61,57 +47,6 @@ impl Engine {
         Ok(price)
     }
 
-    /// Like [`Self::read_log`], but returns only the entries that have an order number. It scans a bounded part of the
-    /// log, so a page may be short or empty: there is no more only once `next_cursor` stops changing.
-    pub fn read_sales(&self, query: PageQuery) -> Result<EntryPage> {
-        let scan_count =
-            query.limit.saturating_mul(SCANNED_ENTRIES_PER_SALE).min(PageQuery::MAX_LIMIT).max(query.limit);
-        let mut page = self.scan_sales(PageQuery { limit: scan_count, ..query })?;
-        page.entries.retain(|entry| entry.order_number.is_some());
-        if let Some(first_omitted) = page.entries.get(query.limit) {
-            page.next_cursor = first_omitted.position + u64::from(query.is_descending);
-            page.entries.truncate(query.limit);
-        }
-        Ok(page)
-    }
-
-    /// Reads a page that omits no sale or refund. A till keeps those when it discards other accounts' entries.
-    fn scan_sales(&self, query: PageQuery) -> Result<EntryPage> {
-        let takings = self.ledger.genesis().get_takings_account();
-        if !(self.store.are_foreign_records_discarded() && takings.is_some() && takings == self.order.own_account) {
-            return self.read_log(query);
-        }
-        let positions = self.select_positions(query, self.replication.get_history_gaps())?;
-        let records = self.store.read_held_records(positions, get_direction(query), query.limit)?;
-        // It follows a refund by other staff, which the till may not have fetched before the discard.
-        for (position, _) in records.iter().filter(|(_, record)| matches!(record.body, RecordBody::RefundFunded { .. }))
-        {
-            self.store.get_record(position - 1)?.ok_or_else(|| self.create_gap_error(position - 1))?;
-        }
-        self.build_page(query, records)
-    }
-
-    /// Returns the newest 100 [late sales](LateSaleView) that are neither accepted nor refunded, newest first.
-    pub fn list_late_sales(&self) -> Result<Vec<EntryView>> {
-        let positions =
-            self.late_sales.iter_unaccepted_positions().rev().filter(|&each| each < self.report.head.length);
-        let sales = positions.filter_map(|position| self.read_late_sale(position).transpose());
-        let is_open = |sale: &EntryView| sale.refunded_amount == Some(0);
-        sales.filter(|sale| sale.as_ref().map_or(true, is_open)).take(MAX_LISTED_LATE_SALES).collect()
-    }
-
-    /// Returns `None` unless clients see a late sale at `position`.
-    fn read_late_sale(&self, position: Position) -> Result<Option<EntryView>> {
-        let is_visible = self.late_sales.get_state(position).is_some() && position < self.report.head.length;
-        let record = if is_visible { self.store.get_record(position)? } else { None };
-        Ok(record.map(|record| self.build_entry_view(position, &record, None)).transpose()?)
-    }
-
-    fn get_late_sale(&self, position: Position) -> Result<EntryView> {
-        let reason = || format!("this device has no late sale at position {position}");
-        self.read_late_sale(position)?.ok_or_else(|| Error::for_parameter("position")(reason()))
-    }
-
     /// Records that staff can see the warning about the late sale at `position`. If this device is its seller, it refunds
     /// the sale five minutes after the first such call.
     pub fn record_late_sale_display(&mut self, now: Instant, position: Position) -> Result<EntryView> {
@@ -143,24 +78,6 @@ impl Engine {
         // After a failure the sale stays without a refund, because the commit may have succeeded.
         self.sync_for_client(|engine| engine.late_sales.set_state(&mut engine.store, position, State::Manual))?;
         self.get_late_sale(position)
-    }
-
-    fn is_late_refund_submitted(&self, position: Position) -> bool {
-        let id = build_late_refund_id(position);
-        self.outbox.iter_requests().any(|client| client.id == id)
-            || (self.get_submission(&id))
-                .is_ok_and(|refund| matches!(refund.state, SubmissionState::Pending | SubmissionState::Applied))
-    }
-
-    pub(super) fn build_late_sale_view(&self, position: Position) -> Option<LateSaleView> {
-        let state = self.late_sales.get_state(position)?;
-        Some(LateSaleView {
-            is_accepted: state == State::Accepted,
-            is_refund_automatic: matches!(state, State::Undisplayed | State::RefundAt(_)),
-            refund_at_ms: if let State::RefundAt(time_ms) = state { Some(time_ms) } else { None },
-            is_interrupted: state == State::Interrupted,
-            is_refund_submitted: state == State::Manual && self.is_late_refund_submitted(position),
-        })
     }
 
     pub(super) fn is_stall_staff(&self) -> bool {

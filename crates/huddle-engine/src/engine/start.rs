@@ -1,14 +1,12 @@
 //! Starts an engine on its store, and restarts it after a full disk.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use huddle_catchup::{CatchUp, CatchUpConfig};
 use huddle_gossip::{Gossip, GossipConfig};
-use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkConfig};
-use huddle_store::{Direction, Result as StoreResult, Store, StoreError};
-use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, Name, RosterPin, Verifier, VoterId};
+use huddle_store::{Direction, Store, StoreError};
+use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, Name, RosterPin, VoterId};
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
@@ -21,6 +19,7 @@ use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
 use crate::report::Report;
 use crate::signer::Signer;
+use crate::statements::load_ledger;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
 use crate::till::Till;
 use crate::view::check_invite;
@@ -266,7 +265,8 @@ impl Engine {
             carry_schedule: Default::default(),
             signer: signer.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
             barriers: Default::default(),
-            certification: Default::default(),
+            chain_wait: Default::default(),
+            requested_checkpoint_length: 0,
             commits: Default::default(),
             contact: Default::default(),
             creator: Default::default(),
@@ -307,16 +307,4 @@ impl Engine {
             local,
         })
     }
-}
-
-/// Restores the ledger at the store's certified checkpoint, or at `genesis` if it has none.
-pub(super) fn load_ledger(store: &Store, genesis: Genesis, verifier: Arc<dyn Verifier>) -> StoreResult<Ledger> {
-    let result = match store.get_certified_state() {
-        Some(stored) => {
-            Ledger::from_snapshot(genesis, &stored.certificate.checkpoint, &stored.state.snapshot, verifier)
-                .and_then(|mut ledger| ledger.attach_sales_index(store.get_certified_sales().clone()).map(|()| ledger))
-        }
-        None => Ledger::from_genesis(genesis, verifier).map_err(Into::into),
-    };
-    result.map_err(|error| StoreError::Corrupt(error.to_string()))
 }

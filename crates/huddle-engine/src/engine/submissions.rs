@@ -7,14 +7,13 @@ mod assignment;
 pub(super) mod prerequisites;
 mod refusals;
 
-use huddle_store::{Direction, Result as StoreResult, StoreError};
-use huddle_types::{EntryRecord, Instant, LogRecord, Nonce, Operation, Position, Rejection};
+use huddle_store::Result as StoreResult;
+use huddle_types::{EntryRecord, Instant, LogRecord, Operation, Position, Rejection};
 
 use super::Engine;
-use super::requests::Unprepared;
-use crate::outbox::{ChainHead, ClientRequest, Intent};
-use crate::tables::{FAILURE_MESSAGES, OUTCOMES, Outcome};
-use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionState, SubmissionView};
+use crate::outbox::{ClientRequest, Intent};
+use crate::tables::{OUTCOMES, Outcome};
+use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionView};
 
 impl Engine {
     /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
@@ -44,24 +43,24 @@ impl Engine {
         names: &[String],
     ) -> Result<()> {
         self.begin_call(now);
-        if self.find_repeated_submission(&id, &request)?.is_some() {
+        if self.reader().find_repeated_submission(&id, &request)?.is_some() {
             return Ok(());
         }
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_archive()?;
         self.check_not_halted()?;
-        if self.has_lost_id_conflict(&client)? {
+        if self.planner().has_lost_id_conflict(&client)? {
             return Err(Error::SubmissionIdConflict(id));
         }
         let mut intent = Intent::default();
-        if self.find_unclaimed_entry(&client)?.is_none() {
+        if self.planner().find_unclaimed_entry(&client)?.is_none() {
             self.check_new_request(&id, &client.request)?;
-            intent = self.build_intent(&client.request, names)?;
+            intent = self.planner().build_intent(&client.request, names, &self.consensus)?;
             if matches!(client.request, Request::Dissolve {}) {
                 self.refund_displayed_sales()?;
             }
         }
-        let applied_purchase = self.find_unreported_purchase(&client.request).cloned();
+        let applied_purchase = self.reader().find_unreported_purchase(&client.request).cloned();
         let index = self.outbox.push_with_intent(Some(client), intent);
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
         self.start_expiry(index);
@@ -74,29 +73,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the answer to a [`queue_submission`](Self::queue_submission) that succeeded, or `None` until a later
-    /// [`Notification::SubmissionsSynced`](crate::Notification::SubmissionsSynced).
-    pub fn get_acknowledgement(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
-        if self.commits.is_submission_unsynced(id) {
-            return if self.commits.get_error().is_some() { Err(Error::NotSynced) } else { Ok(None) };
-        }
-        // Only a full disk takes a queued submission back.
-        self.find_repeated_submission(id, request)?.ok_or(StoreError::DiskFull.into()).map(Some)
-    }
-
-    fn find_repeated_submission(&self, id: &SubmissionId, request: &Request) -> Result<Option<SubmissionView>> {
-        // `Storage` would tell the client that the submission never executes.
-        let to_unknown_outcome = |error| if matches!(error, Error::Storage(_)) { Error::NotSynced } else { error };
-        match self.find_submission(id).map_err(to_unknown_outcome)? {
-            Some(existing) if *request != existing.request => Err(Error::SubmissionIdConflict(id.clone())),
-            existing => Ok(existing),
-        }
-    }
-
     fn check_new_request(&mut self, id: &SubmissionId, request: &Request) -> Result<()> {
         // A final refusal would be false for an id whose result is among the entries that this node has yet to fetch.
         if let Err(error) = self.check_can_submit() {
-            if !self.may_lack_results() {
+            if !self.planner().may_lack_results() {
                 return Err(error);
             }
             if self.lifecycle.phase == Phase::Left {
@@ -104,11 +84,11 @@ impl Engine {
             }
             return Err(Error::NotCaughtUp);
         }
-        self.validate_request(request)?;
+        self.planner().validate_request(request)?;
         self.check_admission()?;
-        if self.can_judge_request(id, request)
-            && self.find_unreported_purchase(request).is_none()
-            && let Some(error) = self.predict_refusal(request)
+        if self.planner().can_judge_request(id, request)
+            && self.reader().find_unreported_purchase(request).is_none()
+            && let Some(error) = self.planner().predict_refusal(request)
             && (!error.depends_on_recent_entries() || self.is_sole_voter())
         {
             return Err(error);
@@ -116,201 +96,9 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns whether the account may have entries that this node has yet to fetch.
-    fn may_lack_results(&self) -> bool {
-        let may_be_stale = if self.is_account_closed() {
-            // A later state of a restored store may have reopened the account.
-            !self.ledger.is_dissolved() && self.signer.is_restored && !self.signer.is_verified() && !self.is_current()
-        } else {
-            !self.is_current() && !self.ledger.is_closed()
-        };
-        may_be_stale || self.has_unknown_entries()
-    }
-
-    /// Returns why `request` is invalid by this node's present ledger and tickets.
-    fn predict_refusal(&self, request: &Request) -> Option<Error> {
-        let result = self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation));
-        if let Err(Unprepared::Invalid(error)) = result { Some(error) } else { None }
-    }
-
-    /// Fails if the new submission `id` needs an account, entry, role or funds that this node lacks. That is final only
-    /// after a [barrier](Self::request_barrier), so [`queue_submission`](Self::queue_submission) keeps such a request.
-    pub fn check_references(&self, id: &SubmissionId, request: &Request) -> Result<()> {
-        let Some(error) = self.predict_refusal(request) else { return Ok(()) };
-        let client = ClientRequest { id: id.clone(), request: request.clone() };
-        let is_refused = error.depends_on_recent_entries()
-            && self.can_judge_request(id, request)
-            && self.check_can_submit().and_then(|()| self.validate_request(request)).is_ok()
-            && self.find_unreported_purchase(request).is_none()
-            && matches!((self.find_submission(id), self.find_tagged_entry(&client)), (Ok(None), Ok(None)));
-        if is_refused { Err(error) } else { Ok(()) }
-    }
-
-    /// Returns the submission with this `id`.
-    pub fn get_submission(&self, id: &SubmissionId) -> Result<SubmissionView> {
-        if self.commits.is_submission_unsynced(id) && self.commits.get_error().is_some() {
-            return Err(Error::NotSynced);
-        }
-        self.find_submission(id)?
-            .filter(|_| !self.commits.is_submission_unsynced(id))
-            .ok_or_else(|| Error::UnknownSubmission(id.clone()))
-    }
-
-    /// Returns the pending submissions that are not withdrawn, oldest first. They include those whose sync has failed,
-    /// which may still execute.
-    pub fn list_pending_submissions(&self) -> Vec<SubmissionView> {
-        let to_client = |view: &SubmissionView| ClientRequest { id: view.id.clone(), request: view.request.clone() };
-        let clients = self.iter_unreported_results().map(to_client).chain(self.outbox.iter_requests().cloned());
-        clients
-            .filter(|client| !self.commits.is_submission_unsynced(&client.id) || self.commits.get_error().is_some())
-            .map(|client| self.build_pending_view(&client))
-            .collect()
-    }
-
-    fn build_pending_view(&self, client: &ClientRequest) -> SubmissionView {
-        SubmissionView { waiting_for: self.find_wait_reason(client), ..client.clone().into_pending_view() }
-    }
-
-    /// Returns the [withdrawn](SubmissionView::is_withdrawn) submissions, oldest first.
-    pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
-        let mut views = Vec::new();
-        for id in self.outbox.get_withdrawals().iter_ids() {
-            views.extend(self.find_submission(id)?.filter(|view| view.is_withdrawn));
-        }
-        views.sort_by_key(|view| view.failed_at_ms);
-        Ok(views)
-    }
-
-    /// Returns the submissions that were never executed, oldest first. Unlike rejected ones, they are not in the history.
-    pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
-        let mut views = Vec::new();
-        for (id, outcome) in self.store.read_rows(&OUTCOMES, .., Direction::Ascending, usize::MAX)? {
-            if !matches!(outcome, Outcome::Final { .. } | Outcome::Voided { .. }) {
-                views.extend(
-                    self.find_submission(&id.try_into()?)?.filter(|view| view.state == SubmissionState::Failed),
-                );
-            }
-        }
-        views.sort_by_key(|view| view.failed_at_ms);
-        Ok(views)
-    }
-
-    /// Iterates over the results and withdrawals that await a commit, of the submissions that clients see as in progress.
-    pub(super) fn iter_unreported_results(&self) -> impl Iterator<Item = &SubmissionView> {
-        self.iter_withheld_results().filter(|view| self.outbox.get_withdrawals().find_resolved(&view.id).is_none())
-    }
-
-    /// Like [`Self::iter_unreported_results`], with the results of the submissions that clients see as withdrawn.
-    pub(super) fn iter_withheld_results(&self) -> impl Iterator<Item = &SubmissionView> {
-        let is_unreported = |view: &&SubmissionView| {
-            view.position
-                .map_or(self.commits.is_failure_unsynced(&view.id), |position| position >= self.report.head.length)
-        };
-        self.commits.iter_withheld_submissions().filter(is_unreported)
-    }
-
-    fn find_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
-        if let Some(client) = self.outbox.find_request(id) {
-            return Ok(Some(self.build_pending_view(client)));
-        }
-        let withdrawals = self.outbox.get_withdrawals();
-        if let Some(withdrawal) = withdrawals.find_unresolved(id) {
-            let is_durable = !self.commits.is_failure_unsynced(id);
-            return Ok(Some(if is_durable {
-                withdrawal.to_view()
-            } else {
-                withdrawal.client.clone().into_pending_view()
-            }));
-        }
-        let to_client = |request| ClientRequest { id: id.clone(), request };
-        let to_unreported_view = |client: ClientRequest| {
-            withdrawals.find_resolved(id).map_or_else(|| client.into_pending_view(), |withdrawal| withdrawal.to_view())
-        };
-        let to_final_view = |client: ClientRequest, position, entry: &EntryRecord| {
-            if position < self.report.head.length {
-                client.into_final_view(position, entry)
-            } else {
-                to_unreported_view(client)
-            }
-        };
-        // Releases before 0.5 recorded failures without the whole history, so the log prevails.
-        let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms, log_length| {
-            Ok(Some(match self.find_unclaimed_entry(&client)? {
-                Some((position, entry)) => to_final_view(client, position, &entry),
-                None if self.commits.is_failure_unsynced(id) => to_unreported_view(client),
-                None => SubmissionView {
-                    failure_message: self.store.get_row(&FAILURE_MESSAGES, &id.to_string())?,
-                    ..client.into_failed_view(&reason, failed_at_ms, log_length)
-                },
-            }))
-        };
-        let (request, failed_at_ms, failed_at_log_length) = match self.store.get_row(&OUTCOMES, &id.to_string())? {
-            Some(Outcome::Failed { request, reason }) => {
-                return build_failed_view(to_client(request), reason, None, None);
-            }
-            Some(Outcome::FailedAt { request, reason, unix_time_ms }) => {
-                return build_failed_view(to_client(request), reason, Some(unix_time_ms), None);
-            }
-            Some(Outcome::FailedAtLength { request, reason, unix_time_ms, log_length }) => {
-                return build_failed_view(to_client(request), reason, Some(unix_time_ms), Some(log_length));
-            }
-            Some(Outcome::Voided { request, unix_time_ms, log_length }) => {
-                (Some(request), Some(unix_time_ms), Some(log_length))
-            }
-            Some(Outcome::Final { request }) => (Some(request), None, None),
-            None => (None, None, None),
-        };
-        let Some(position) = self.store.find_labeled_position(id.as_str())? else { return Ok(None) };
-        let record = self.store.get_record(position)?;
-        let entry = record.as_ref().and_then(LogRecord::as_entry).ok_or(Error::LogUnavailable { position })?;
-        let request = request.or(self.restate_request(&entry.operation)?);
-        let client = to_client(request.ok_or(Error::LogUnavailable { position })?);
-        let view = to_final_view(client, position, entry);
-        Ok(Some(if view.position.is_some() {
-            SubmissionView { failed_at_ms, failed_at_log_length, ..view }
-        } else {
-            view
-        }))
-    }
-
-    pub(super) fn check_not_halted(&self) -> Result<()> {
-        self.fault.as_ref().map_or(Ok(()), |fault| Err(Error::Halted(fault.message.clone())))
-    }
-
-    pub(super) fn check_can_submit(&self) -> Result<()> {
-        self.check_not_archive()?;
-        self.check_not_halted()?;
-        if self.ledger.is_dissolved() {
-            return Err(Error::Dissolved);
-        }
-        if self.local.is_leaving || self.is_account_closed() { Err(Error::NotMember) } else { Ok(()) }
-    }
-
-    pub(super) fn is_account_closed(&self) -> bool {
-        self.local.join.is_none() && self.find_own_account_state().is_some_and(|account| !account.is_open())
-    }
-
     /// Returns whether the account is closed, and no lost store has reopened it or still can.
     pub(super) fn is_closure_confirmed(&self) -> bool {
         self.is_account_closed() && !self.is_unfenced_backup()
-    }
-
-    /// Returns whether this node's ledger is recent enough to refuse `request` under `id`, as far as it knows.
-    fn can_judge_request(&self, id: &SubmissionId, request: &Request) -> bool {
-        // A joiner counts as current before it has executed the joins that just preceded its own.
-        self.is_current()
-            && self.get_own_account().is_some()
-            && !self.depends_on_unknown_entries(id, request)
-            && self.progress.is_in_contact(self.now)
-    }
-
-    /// Returns the account's next nonce in the ledger.
-    pub(super) fn get_final_nonce(&self) -> Nonce {
-        self.get_chain_head().nonce
-    }
-
-    pub(super) fn get_chain_head(&self) -> ChainHead {
-        ChainHead::from_account(self.get_own_account())
     }
 
     /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
@@ -415,7 +203,7 @@ impl Engine {
             resolved = client.map(|client| self.save_result(client, position, entry)).transpose()?;
         }
         self.lifecycle.is_outbox_stale = true;
-        let entry = self.build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
+        let entry = self.reader().build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
         self.commits.stage_entry(self.now, entry);
         resolved.into_iter().for_each(|view| self.commits.stage_result(self.now, view));
         Ok(())

@@ -1,18 +1,18 @@
 //! Funds payments from the device's tickets, gives value back to them, and exchanges the evidence that blocks a ticket
 //! with the device's other groups.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_ledger::{DrawIndex, PrepareError, Proof};
 use huddle_types::{
     AccountId, Admission, Amount, DoubleDrawProof, Draw, Instant, Item, Operation, PublicKey, Purchase, PurchaseTerms,
-    Rejection, TicketRevocation, Transfer, TransferDetails,
+    TicketRevocation, Transfer, TransferDetails,
 };
 
 use super::Engine;
+use crate::statements::{Journal, StatementBuilder};
 use crate::ticket_store::FinalState;
 use crate::{Error, HeldTicket, Result, TicketStore};
 
@@ -25,7 +25,7 @@ pub(super) struct Returns {
     /// The account's record count, and whether the group was dissolved, when the tickets last agreed with the ledger.
     revision: Option<(u64, bool)>,
     /// Present while value is due back and its evidence is not saved.
-    retry_at: Option<Instant>,
+    pub retry_at: Option<Instant>,
 }
 
 impl Engine {
@@ -33,45 +33,6 @@ impl Engine {
     pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
         self.ticket_store = Some(ticket_store);
         self.return_ticket_value();
-    }
-
-    /// Returns the device's tickets that this group accepts.
-    pub(super) fn list_accepted_tickets(&self) -> Vec<HeldTicket> {
-        let tickets = self.ticket_store.iter().flat_map(|ticket_store| ticket_store.list_tickets());
-        tickets.filter(|held| self.ledger.genesis().accepts_ticket(&held.bearer.ticket)).collect()
-    }
-
-    /// Returns whether a payment of `amount` would draw on a ticket.
-    pub(super) fn needs_draw(&self, amount: Amount) -> bool {
-        !self.list_accepted_tickets().is_empty() && self.predict_own_balance() < amount.into()
-    }
-
-    pub(super) fn predict_own_balance(&self) -> i128 {
-        self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()))
-    }
-
-    /// Iterates over the pending operations that change the account's balance.
-    fn iter_pending_balance_changes(&self) -> impl Iterator<Item = &Operation> {
-        self.outbox.iter_operations(self.get_final_nonce()).filter(|operation| match operation {
-            Operation::Deposit(deposit) => deposit.payee == self.key,
-            _ => operation.get_debit() > 0,
-        })
-    }
-
-    /// Returns whether the draws for a payment of `amount` depend on the result of a pending entry.
-    pub(super) fn are_draws_undetermined(&self, amount: Amount) -> bool {
-        let debit = self.iter_pending_balance_changes().map(Operation::get_debit).reduce(Amount::saturating_add);
-        let final_balance = i128::from(self.get_own_account().map_or(0, |account| account.balance));
-        debit.is_some_and(|debit| final_balance < debit.saturating_add(amount).into())
-            && !self.list_accepted_tickets().is_empty()
-    }
-
-    /// Returns whether the first pending draw on a ticket can no longer apply. Neither can a draw that extends it.
-    pub(super) fn has_invalid_pending_draw(&self) -> bool {
-        let mut checked_tickets = BTreeSet::new();
-        (self.iter_pending_balance_changes().flat_map(Operation::get_draws)).any(|draw| {
-            checked_tickets.insert(draw.ticket.key) && self.ledger.check_next_draw(&self.key, draw).is_err()
-        })
     }
 
     /// Signs the draws that `transfer` needs, and durably records them in the ticket store.
@@ -86,21 +47,13 @@ impl Engine {
         self.return_ticket_value();
         self.track_sent_draws();
         if let Some(ticket_store) =
-            self.ticket_store.as_ref().filter(|_| self.predict_own_balance() < transfer.amount.into())
+            self.ticket_store.as_ref().filter(|_| self.planner().predict_own_balance() < transfer.amount.into())
         {
-            ticket_store
-                .update_tickets(&mut |tickets| result = self.draw_shortfall(transfer, chosen, deadline_s, tickets))?;
+            ticket_store.update_tickets(&mut |tickets| {
+                result = self.planner().draw_shortfall(transfer, chosen, deadline_s, tickets)
+            })?;
         }
         result
-    }
-
-    /// Returns whether `transfer` would draw on a ticket that the group may have blocked. Before this node has the ledger,
-    /// the group has accepted only the ticket with which it joins.
-    pub(super) fn needs_unchecked_ticket(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> bool {
-        self.local.join.as_ref().filter(|_| !self.recovery.is_ready).is_some_and(|join| {
-            let draws = self.predict_draws(transfer, chosen).unwrap_or_default();
-            draws.iter().any(|draw| draw.ticket.key != *join.admission.credential.get_key())
-        })
     }
 
     /// Continues a join, whose ticket the group refuses for good, with another ticket. Returns false if it refuses all.
@@ -111,135 +64,10 @@ impl Engine {
         self.replace_join_admission(admissions)
     }
 
-    /// Returns the draws that `transfer` would get now, and records none.
-    pub(super) fn predict_draws(&self, transfer: &Transfer, chosen: Option<PublicKey>) -> Result<Vec<Draw>> {
-        self.draw_shortfall(transfer, chosen, u32::MAX, &mut self.list_accepted_tickets())
-    }
-
-    /// Draws what the balance lacks for `transfer` from the `chosen` one of `tickets`, or else from the oldest.
-    fn draw_shortfall(
-        &self,
-        transfer: &Transfer,
-        chosen: Option<PublicKey>,
-        deadline_s: u32,
-        tickets: &mut [HeldTicket],
-    ) -> Result<Vec<Draw>> {
-        let (genesis, balance) = (self.ledger.genesis(), self.predict_own_balance());
-        let mut usable: Vec<_> = (tickets.iter_mut())
-            .filter(|held| genesis.accepts_ticket(&held.bearer.ticket))
-            .filter(|held| chosen.is_none_or(|key| key == held.bearer.ticket.key))
-            .collect();
-        let can_apply = !self.ledger.holds_locked_takings(&self.key)
-            && self.ledger.get_account(transfer.payee).is_some_and(|payee| self.ledger.can_be_paid(payee, transfer));
-        let shortfall = Amount::try_from(i128::from(transfer.amount) - balance.max(0)).unwrap_or(0);
-        if usable.is_empty() || shortfall == 0 || !can_apply {
-            return Ok(Vec::new());
-        }
-        let is_covered_by_credit = balance + i128::from(genesis.credit_limit) >= transfer.amount.into();
-        if !genesis.accepts_draws_for(transfer.payee) {
-            return is_covered_by_credit.then(Vec::new).ok_or(Error::Refused(Rejection::TicketRestricted.into()));
-        }
-        let result = self.select_draws(&usable, shortfall, transfer.amount, deadline_s).or_else(|_| {
-            usable.sort_by_key(|held| Reverse(held.get_remaining_value()));
-            self.select_draws(&usable, shortfall, transfer.amount, deadline_s)
-        });
-        let draws = match result {
-            Err(_) if is_covered_by_credit => Vec::new(),
-            Err(_) if usable.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0) => {
-                return Err(Error::TicketUnconfirmed);
-            }
-            result => result?,
-        };
-        for held in usable {
-            if let Some(Draw { range, .. }) = draws.iter().find(|draw| draw.ticket == held.bearer.ticket) {
-                let first_new = held.get_signed_end().max(self.get_known_draw_end(held)).clamp(range.start, range.end);
-                held.record_range(*self.ledger.group(), first_new..range.end);
-            }
-        }
-        Ok(draws)
-    }
-
-    /// Covers `amount` of a purchase of `price` from the first of `tickets` that the group accepts.
-    fn select_draws(
-        &self,
-        tickets: &[&mut HeldTicket],
-        amount: Amount,
-        price: Amount,
-        deadline_s: u32,
-    ) -> Result<Vec<Draw>> {
-        let (genesis, group) = (self.ledger.genesis(), self.ledger.group());
-        let (mut draws, mut total) = (Vec::new(), 0);
-        let mut rejection = tickets.iter().all(|held| held.is_blocked).then_some(Rejection::TicketBlocked);
-        for held in tickets.iter().filter(|held| !held.is_unconfirmed) {
-            let pending = self.outbox.iter_operations(self.get_final_nonce());
-            let range =
-                self.ledger.find_extensible_range(&held.bearer.ticket, &self.key, held.get_cursor(group), pending);
-            let part = held.get_spendable_end().saturating_sub(range.end).min(amount - total);
-            if part == 0 || draws.len() == PurchaseTerms::MAX_DRAWS {
-                continue;
-            }
-            // The group rejects a draw that extends a rejected one. A refund is divided among tickets by their ranges.
-            let is_divided = part < price;
-            let start = if is_divided || self.is_last_draw_expiring(&held.bearer.ticket, deadline_s) {
-                range.end
-            } else {
-                range.start
-            };
-            let draw = held.bearer.sign_draw(group, &self.key, start..range.end + part);
-            match self.ledger.check_next_draw(&self.key, &draw) {
-                Ok(()) => {
-                    draws.push(draw);
-                    total += part;
-                }
-                Err(error) => rejection = Some(error),
-            }
-        }
-        if total == amount {
-            self.ledger.check_draw_limit(amount).map_err(PrepareError::from)?;
-            return Ok(draws);
-        }
-        let remaining = genesis.currency.format_money(total);
-        Err(match rejection.filter(|_| total == 0) {
-            Some(rejection) => Error::Refused(rejection.into()),
-            None => Error::Refused(PrepareError::TicketExhausted { remaining }),
-        })
-    }
-
-    /// Returns the end of the draws on `held` that the account or the outbox holds.
-    fn get_known_draw_end(&self, held: &HeldTicket) -> Amount {
-        let ticket = &held.bearer.ticket;
-        let final_end = self.get_own_account().map_or(0, |account| account.get_next_offset(&ticket.key));
-        let draws = self.outbox.iter_operations(0).flat_map(Operation::get_draws);
-        draws.filter(|draw| draw.ticket == *ticket).map(|draw| draw.range.end).fold(final_end, Amount::max)
-    }
-
-    /// Returns the tickets that record a draw for this group which the store lacks.
-    fn list_tickets_ahead(&self) -> Vec<HeldTicket> {
-        let is_archived = self.order.own_account.is_some() && self.get_own_account().is_none();
-        let mut tickets = self.list_accepted_tickets();
-        tickets
-            .retain(|held| !is_archived && held.get_signed_end_in(self.ledger.group()) > self.get_known_draw_end(held));
-        tickets
-    }
-
-    /// Returns whether a ticket records a draw for this group that the store lacks, which a lost store may have sent.
-    pub(super) fn has_unknown_draw(&self) -> bool {
-        !self.list_tickets_ahead().is_empty()
-    }
-
-    /// Returns the tickets with an unknown draw that no entry can execute any more, and that the group can void.
-    fn list_voidable_tickets(&self) -> Vec<HeldTicket> {
-        let account = self.get_own_account().filter(|account| self.recovery.is_fresh && !account.is_expelled());
-        let Some(account) = account else { return Vec::new() };
-        let mut tickets = self.list_tickets_ahead();
-        tickets.retain(|held| !held.is_unverified && self.ledger.can_void_draws(account, &held.bearer.ticket.key));
-        tickets
-    }
-
     /// Has the group refuse the offsets of draws that may have left the device, in entries that can no longer execute.
     /// Their value then returns with the same evidence as that of a rejected purchase.
     pub(super) fn void_unknown_draws(&mut self) {
-        for held in self.list_voidable_tickets() {
+        for held in self.planner().list_voidable_tickets() {
             // A purchase of zero is always rejected, and an empty range signs no value over.
             let end = held.get_signed_end_in(self.ledger.group());
             let draws = vec![held.bearer.sign_draw(self.ledger.group(), &self.key, end..end)];
@@ -250,24 +78,13 @@ impl Engine {
         }
     }
 
-    /// Returns whether the group has yet to void a draw.
-    pub(super) fn is_void_pending(&self) -> bool {
-        let is_void = |operation: &Operation| !operation.get_draws().is_empty() && operation.get_debit() == 0;
-        self.outbox.iter_operations(self.get_final_nonce()).any(is_void) || !self.list_voidable_tickets().is_empty()
-    }
-
-    /// Returns whether value is about to return to the tickets.
-    pub(super) fn is_return_pending(&self) -> bool {
-        self.returns.retry_at.is_some() || self.is_void_pending()
-    }
-
     /// Has the outbox track which of each ticket's later draws leave the device. Returns the keys of the tickets with a draw
     /// that has not, each with the end of those that may have.
     pub(super) fn track_sent_draws(&mut self) -> BTreeMap<PublicKey, Amount> {
         let mut ends = BTreeMap::new();
         for held in self.list_accepted_tickets() {
             let (key, signed_end) = (held.bearer.ticket.key, held.get_signed_end_in(self.ledger.group()));
-            let sent_end = self.outbox.track_sent_draws(key, signed_end).max(self.get_known_draw_end(&held));
+            let sent_end = self.outbox.track_sent_draws(key, signed_end).max(self.planner().get_known_draw_end(&held));
             if sent_end < signed_end {
                 ends.insert(key, sent_end);
             }
@@ -347,7 +164,9 @@ impl Engine {
         if ticket_store.list_tickets().iter().all(|held| held.compute_return(&group, state) == 0) {
             return Ok(());
         }
-        let statement = self.build_statement(archived.as_slice())?;
+        self.sync_own_event()?;
+        let statement =
+            StatementBuilder::new(self.node(), Ok(Journal::Whole), &[]).build_statement(archived.as_slice())?;
         ticket_store.save_evidence(&group, &Proof::Statement(Box::new(statement)).to_json())?;
         ticket_store
             .update_tickets(&mut |tickets| tickets.iter_mut().for_each(|held| held.record_return(&group, state)))

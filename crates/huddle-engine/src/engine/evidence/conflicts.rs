@@ -12,14 +12,11 @@ use huddle_types::{Certificate, CertificateConflict, Checkpoint, Position};
 
 use crate::Result;
 use crate::engine::Engine;
+use crate::statements::{REPLACED_STATEMENTS, append_journal, find_replaced_statement};
 use crate::tables::CERTIFICATE_CONFLICT;
 
 /// The text of the proof file. It is `None` if a version-2 node installed the checkpoint, which stored no evidence.
 const CONFLICT_PROOF: Table<(), Option<String>> = Table::new("engine.conflict_proof");
-/// The JSON of each statement that an installed checkpoint replaced, by the length of its log. It omits the sales
-/// index, which every installed checkpoint extends.
-const REPLACED_STATEMENTS: Table<Position, String> = Table::new("engine.replaced_statements");
-
 impl Engine {
     /// Returns the proof file behind the fault `conflicting_certificates`.
     pub fn export_conflict_proof(&self) -> Result<Option<String>> {
@@ -51,7 +48,7 @@ impl Engine {
         let (own_certified, own_chain) = (self.store.get_certified_state(), self.read_own_chain()?);
         let certificates = [own_certified.map(|own| &own.certificate), Some(&certified.certificate)];
         let own = self.build_certified_statement(own_certified, own_chain.clone())?;
-        let own = self.append_journal(own, &[])?;
+        let own = append_journal(self.node(), own, &[])?;
         let Some(contradiction) = self.ledger.find_contradiction(ledger, certificates) else {
             self.save_skipped_tips();
             return self.save_replaced_statement(&own).map(|()| false);
@@ -83,14 +80,6 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the first stored statement with a log of at least `min_length` records, and that log's length.
-    pub(in crate::engine) fn find_replaced_statement(&self, min_length: u64) -> StoreResult<Option<(u64, Statement)>> {
-        let row = self.store.read_rows(&REPLACED_STATEMENTS, min_length.., Direction::Ascending, 1)?.pop();
-        let complete = |statement: Statement| statement.with_sales_index(self.ledger.sales());
-        let parsed = row.map(|(length, json)| serde_json::from_str(&json).map(|each| (length, complete(each))));
-        parsed.transpose().map_err(|error| StoreError::Corrupt(error.to_string()))
-    }
-
     /// Halts if a slice of the log has shown that an installed checkpoint rewrote the records before it.
     pub(in crate::engine) fn check_backfilled_log(&mut self) -> StoreResult<()> {
         let Some(rewritten) = self.store.take_rewritten_prefix() else { return Ok(()) };
@@ -104,8 +93,8 @@ impl Engine {
             let parts = prefix.zip(self.store.read_subtrees(range)?);
             StoreResult::Ok(parts.map(|(prefix, suffix)| Subtrees([prefix.0, suffix.0].concat())))
         };
-        let Some((own_length, own)) = self.find_replaced_statement(length)? else { return Ok(None) };
-        let (other_length, other) = match self.find_replaced_statement(tree_length)? {
+        let Some((own_length, own)) = find_replaced_statement(self.node(), length)? else { return Ok(None) };
+        let (other_length, other) = match find_replaced_statement(self.node(), tree_length)? {
             Some(replaced) => replaced,
             None => {
                 let latest =

@@ -7,8 +7,8 @@ use huddle_store::Result as StoreResult;
 use huddle_types::{Amount, Operation, Position};
 
 use crate::engine::Engine;
-use crate::engine::requests::Unprepared;
 use crate::outbox::{ClientRequest, SubmissionIndex};
+use crate::planner::Unprepared;
 use crate::{Error, Request, WaitReason};
 
 /// A request may await records or Merkle nodes from catch-up, whose arrival changes no block.
@@ -51,7 +51,8 @@ impl Engine {
                 deferred.request_count += 1;
                 // Once the voters lack the history too, the request may wait for good, and must not keep its funds.
                 if let Some(client) = self.outbox.get_request(index).filter(|_| self.is_restoring_log()) {
-                    deferred.total_debit = deferred.total_debit.saturating_add(self.estimate_debit(&client.request));
+                    deferred.total_debit =
+                        deferred.total_debit.saturating_add(self.planner().estimate_debit(&client.request));
                 }
                 continue;
             }
@@ -62,7 +63,8 @@ impl Engine {
                 Attempt::Stopped => break,
                 Attempt::Deferred(reason) => {
                     deferred.request_count += 1;
-                    deferred.total_debit = deferred.total_debit.saturating_add(self.estimate_debit(&client.request));
+                    deferred.total_debit =
+                        deferred.total_debit.saturating_add(self.planner().estimate_debit(&client.request));
                     if let Request::Refund { position, .. } = client.request {
                         deferred.refunded_positions.insert(position);
                     }
@@ -86,7 +88,8 @@ impl Engine {
 
     /// Returns whether submission `index` can get no nonce until the unknown entries are fetched.
     fn must_await_history(&self, index: SubmissionIndex) -> bool {
-        let is_dependent = |client: &ClientRequest| self.depends_on_unknown_entries(&client.id, &client.request);
+        let is_dependent =
+            |client: &ClientRequest| self.planner().depends_on_unknown_entries(&client.id, &client.request);
         self.has_unknown_entries()
             && self.outbox.get_request(index).is_some_and(is_dependent)
             && !self.is_leading_host_dissolve(index)
@@ -117,7 +120,7 @@ impl Engine {
         }
         let intent = self.outbox.get_intent(index);
         let prepared = match intent.map_or(Ok(()), |intent| intent.check_members(&self.ledger, &self.key)) {
-            Ok(()) => self.prepare_operation(request),
+            Ok(()) => self.planner().prepare_operation(request),
             Err(rejection) => Err(Error::Refused(rejection.into()).into()),
         };
         match prepared.and_then(|operation| self.attach_terms(index, operation)) {
@@ -139,7 +142,7 @@ impl Engine {
                 self.request_refund_proof(position);
                 return Ok(Attempt::Deferred(WaitReason::RefundedPayment));
             }
-            Err(Unprepared::Invalid(error)) if self.can_judge_request(id, request) => {
+            Err(Unprepared::Invalid(error)) if self.planner().can_judge_request(id, request) => {
                 if error.depends_on_recent_entries() && !self.check_submission_barrier(index) {
                     return Ok(Attempt::Deferred(WaitReason::GroupResponse));
                 }
@@ -165,13 +168,13 @@ impl Engine {
             _ if deferred.request_count == 0 => false,
             Request::Dissolve {} => true,
             Request::Refund { position, .. } if deferred.refunded_positions.contains(position) => true,
-            _ if deferred.has_waiting_payment && self.estimate_debit(request) > 0 => true,
+            _ if deferred.has_waiting_payment && self.planner().estimate_debit(request) > 0 => true,
             _ => {
                 let balance =
                     self.ledger.predict_balance(&self.key, self.outbox.iter_operations(self.get_final_nonce()));
                 let surplus =
                     balance + i128::from(self.ledger.genesis().credit_limit) - i128::from(deferred.total_debit);
-                deferred.total_debit > 0 && (0..self.estimate_debit(request).into()).contains(&surplus)
+                deferred.total_debit > 0 && (0..self.planner().estimate_debit(request).into()).contains(&surplus)
             }
         }
     }
@@ -187,16 +190,5 @@ impl Engine {
     fn schedule_outbox_retry(&mut self, delay: Duration) {
         self.lifecycle.outbox_retry_at = self.lifecycle.outbox_retry_at.into_iter().chain([self.now + delay]).min();
         self.set_deadline(self.lifecycle.outbox_retry_at);
-    }
-
-    /// Returns why the pending submission of `client` is not on its way to be ordered.
-    pub(super) fn find_wait_reason(&self, client: &ClientRequest) -> Option<WaitReason> {
-        if self.depends_on_unknown_entries(&client.id, &client.request) {
-            Some(WaitReason::OwnHistory)
-        } else if self.order.own_account.is_some_and(|account| self.ledger.is_archived(account)) {
-            Some(WaitReason::ArchivedAccount)
-        } else {
-            self.lifecycle.wait_reasons.get(&client.id).copied()
-        }
     }
 }

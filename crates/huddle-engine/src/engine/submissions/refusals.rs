@@ -65,7 +65,7 @@ impl Engine {
             if self.outbox.has_lapsed(index, self.get_wall_time_ms()) {
                 // Many requests lapse exactly when a stall is overloaded, so these add no run of their own.
                 self.withdraw_submission(index, reason)?;
-            } else if !self.awaits_own_history() {
+            } else if !self.planner().awaits_own_history() {
                 self.end_refused_request(index, reason)?;
             }
         }
@@ -95,7 +95,7 @@ impl Engine {
             && self
                 .outbox
                 .get_request(index)
-                .is_some_and(|client| !self.depends_on_unknown_entries(&client.id, &client.request))
+                .is_some_and(|client| !self.planner().depends_on_unknown_entries(&client.id, &client.request))
             && !(self.has_pending_leave() || self.ledger.is_dissolved())
     }
 
@@ -133,7 +133,7 @@ impl Engine {
 
     pub(in crate::engine) fn prune_withdrawals(&mut self) {
         if self.outbox.get_withdrawals().has_resolved() {
-            let unreported = BTreeSet::from_iter(self.iter_withheld_results().map(|view| view.id.clone()));
+            let unreported = BTreeSet::from_iter(self.reader().iter_withheld_results().map(|view| view.id.clone()));
             self.outbox.prune_withdrawals(|id| unreported.contains(id));
         }
     }

@@ -1,13 +1,12 @@
 //! Describes log records to clients.
 
-use huddle_ledger::get_refunded_total;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
     AccountId, Amount, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason, SaleTerms,
     Transfer,
 };
 
-use super::Engine;
+use super::GroupReader;
 use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId, format_order_number};
 
 fn get_removal_code(reason: RemovalReason) -> &'static str {
@@ -82,8 +81,8 @@ fn build_customer_label(terms: Option<&SaleTerms>) -> AccountLabel {
     }
 }
 
-impl Engine {
-    pub(super) fn build_entry_view(
+impl GroupReader<'_> {
+    pub fn build_entry_view(
         &self,
         position: Position,
         record: &LogRecord,
@@ -93,7 +92,7 @@ impl Engine {
             RecordBody::Entry(entry) => self.describe_operation(&entry.operation),
             RecordBody::Sale(sale) => {
                 let terms = &sale.request.terms;
-                (self.ledger.genesis().get_takings_account(), Some(terms.get_amount()), terms.memo.as_str())
+                (self.node.ledger.genesis().get_takings_account(), Some(terms.get_amount()), terms.memo.as_str())
             }
             RecordBody::ShareCancelled { counterparty, amount, .. } => (Some(*counterparty), Some(*amount), ""),
             RecordBody::Funded { amount, .. } | RecordBody::Returned { amount, .. } => (None, Some(*amount), ""),
@@ -108,20 +107,20 @@ impl Engine {
         let purpose = get_purpose(record);
         let account = match &record.body {
             RecordBody::Sale(sale) => Some(build_customer_label(Some(&sale.request.terms))),
-            RecordBody::ShareCancelled { sender, .. } => Some(self.get_account_label(*sender)?),
-            _ => record.get_involved_accounts().first().map(|&id| self.get_account_label(id)).transpose()?,
+            RecordBody::ShareCancelled { sender, .. } => Some(self.node.get_account_label(*sender)?),
+            _ => record.get_involved_accounts().first().map(|&id| self.node.get_account_label(id)).transpose()?,
         };
         let counterparty = match record.as_entry().and_then(|entry| entry.operation.as_sale_refund()) {
             Some(refund) => {
-                let refunded = self.store.get_record(refund.position)?;
+                let refunded = self.node.store.get_record(refund.position)?;
                 let sale = refunded.as_ref().and_then(LogRecord::as_sale_record);
                 Some(build_customer_label(sale.map(|sale| &sale.request.terms)))
             }
-            None => counterparty.map(|id| self.get_account_label(id)).transpose()?,
+            None => counterparty.map(|id| self.node.get_account_label(id)).transpose()?,
         };
         Ok(EntryView {
             position,
-            unix_time_ms: record.get_time_ms(self.ledger.genesis()),
+            unix_time_ms: record.get_time_ms(self.node.ledger.genesis()),
             kind: get_kind(&record.body),
             account,
             counterparty,
@@ -129,7 +128,7 @@ impl Engine {
             reference: reference.to_owned(),
             order_number: self.find_sale_position(position, record)?.map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
-            refunded_amount: self.find_refunded_amount(position, record)?,
+            refunded_amount: self.node.find_refunded_amount(position, record)?,
             late_sale: self.build_late_sale_view(position),
             request_position: if let Purpose::Request(position) = purpose { Some(position) } else { None },
             result: if rejection.is_some() { EntryResult::Rejected } else { EntryResult::Applied },
@@ -140,7 +139,7 @@ impl Engine {
 
     /// Returns the position of the sale that `record`, at `position`, is or refunds.
     fn find_sale_position(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Position>> {
-        let genesis = self.ledger.genesis();
+        let genesis = self.node.ledger.genesis();
         let (Some(takings), Some(entry), Purpose::Refund(payment)) =
             (genesis.get_takings_account(), record.as_entry(), get_purpose(record))
         else {
@@ -155,29 +154,19 @@ impl Engine {
                 || !entry.operation.get_refunded_draws().is_empty())
             .then_some(payment));
         }
-        if self.ledger.find_host_key(entry.account).is_none() {
+        if self.node.ledger.find_host_key(entry.account).is_none() {
             return Ok(None);
         }
         // Another host refunds sales, which the takings fund in the next record, and payments to its own account.
-        let is_sale = if let Some(refunded) = self.store.get_record(payment)? {
+        let is_sale = if let Some(refunded) = self.node.store.get_record(payment)? {
             refunded.is_sale(genesis)
-        } else if let Some(next) = self.store.get_record(position + 1)? {
+        } else if let Some(next) = self.node.store.get_record(position + 1)? {
             matches!(next.body, RecordBody::RefundFunded { .. })
         } else {
             // The till's history has every sale.
-            self.order.own_account != Some(takings) || payment >= self.store.get_history_length()
+            self.node.own_account != Some(takings) || payment >= self.node.store.get_history_length()
         };
         Ok(is_sale.then_some(payment))
-    }
-
-    /// Returns the sum of the refunds of `record` at `position`, if it is an applied payment.
-    pub(super) fn find_refunded_amount(&self, position: Position, record: &LogRecord) -> StoreResult<Option<Amount>> {
-        if let Some(sale) = record.as_sale_record() {
-            return Ok(sale.rejection.is_none().then(|| self.ledger.sales().get_refunded_total(position)));
-        }
-        let payment = record.as_applied_transfer().filter(|(_, transfer)| transfer.get_original().is_none());
-        let Some((payer, _)) = payment else { return Ok(None) };
-        Ok(self.find_account_state(payer)?.and_then(|account| get_refunded_total(&account, position).ok()))
     }
 
     /// Returns the counterparty, amount and reference of `operation`.
@@ -186,7 +175,7 @@ impl Engine {
             return (Some(transfer.payee), Some(transfer.amount), transfer.get_memo());
         }
         match operation {
-            Operation::Deposit(deposit) => (self.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
+            Operation::Deposit(deposit) => (self.node.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
             Operation::SaleRefund(refund) => (None, Some(refund.amount), refund.memo.as_str()),
             Operation::AppointHost(host) => (Some(*host), None, ""),
             Operation::Carried(entry) => {
@@ -197,12 +186,5 @@ impl Engine {
                 .as_request()
                 .map_or((None, None, ""), |request| (None, Some(request.sum_shares()), request.memo.as_str())),
         }
-    }
-
-    pub(super) fn get_account_label(&self, id: AccountId) -> StoreResult<AccountLabel> {
-        let archived = if self.ledger.is_archived(id) { self.store.get_archived_account(id)? } else { None };
-        let account = self.ledger.get_account(id).or(archived.as_ref().map(|archived| &archived.account));
-        let name = account.map(|account| account.name.as_str().to_owned()).unwrap_or_default();
-        Ok(AccountLabel { id: id.0, key: account.map(|account| account.key), name })
     }
 }

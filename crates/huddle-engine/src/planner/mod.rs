@@ -1,20 +1,26 @@
-//! Translates between clients' requests and the ledger's operations.
+//! Decides which operation a client's request becomes, or why it has none yet. It changes nothing.
+
+mod draws;
+mod history;
+mod kitty;
 
 use std::borrow::Cow;
 
+use huddle_catchup::CatchUp;
+use huddle_consensus::Consensus;
 use huddle_ledger::PrepareError;
-use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, LogRecord, MAX_AMOUNT, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, PurchaseTerms,
-    Purpose, Rejection, TopUp, Transfer, TransferDetails,
+    AccountId, Amount, MAX_AMOUNT, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, PurchaseTerms, Rejection,
+    Transfer, TransferDetails,
 };
 
-use super::Engine;
-use crate::outbox::Intent;
-use crate::{Error, Guest, Request, Result, SubmissionView};
+use crate::node_view::NodeView;
+use crate::outbox::{Intent, Outbox};
+use crate::unordered::list_joining_members;
+use crate::{Error, Guest, Request, Result, TicketStore};
 
 /// Why a request has no operation yet.
-pub(super) enum Unprepared {
+pub(crate) enum Unprepared {
     /// These accounts must be revived first.
     Archived(Vec<AccountId>),
     /// The refunded payment at this position is missing, or has no proof in a checkpoint yet.
@@ -45,7 +51,7 @@ impl From<PrepareError> for Unprepared {
     }
 }
 
-pub(super) fn check_amount(amount: Amount) -> Result<()> {
+pub(crate) fn check_amount(amount: Amount) -> Result<()> {
     if (1..=MAX_AMOUNT).contains(&amount) {
         return Ok(());
     }
@@ -65,33 +71,40 @@ fn parse_guests(guests: &[Guest]) -> Result<Vec<(Name, u32)>> {
     guests.iter().map(parse_guest).collect::<Result<_, _>>().map_err(Error::for_parameter("guests"))
 }
 
-impl Engine {
+/// Plans each operation to follow the entries in `outbox`.
+#[derive(Clone, Copy)]
+pub(crate) struct Planner<'a> {
+    pub node: NodeView<'a>,
+    pub outbox: &'a Outbox,
+    /// Knows the accounts of the pinned roster before the node has a ledger.
+    pub catch_up: &'a CatchUp,
+    pub ticket_store: Option<&'a dyn TicketStore>,
+    /// The group's clock, if it is known.
+    pub clock_s: Option<u32>,
+    /// Whether ticket value is due back, and its evidence is not saved.
+    pub is_return_delayed: bool,
+}
+
+impl Planner<'_> {
     /// Returns what `request`, which has no nonce yet, takes from the account's balance if it is applied.
-    pub(super) fn estimate_debit(&self, request: &Request) -> Amount {
+    pub fn estimate_debit(&self, request: &Request) -> Amount {
         match *request {
             Request::Transfer { amount, .. }
             | Request::Purchase { amount, .. }
             | Request::Refund { amount: Some(amount), .. } => amount,
             Request::PayRequest { position } => self.find_own_share(position).unwrap_or(0),
             Request::Refund { position, amount: None, .. } => {
-                self.store.get_record(position).ok().flatten().map_or(0, |record| {
+                self.node.store.get_record(position).ok().flatten().map_or(0, |record| {
                     let amount = record.as_applied_transfer().map_or(0, |(_, payment)| payment.amount);
-                    amount.saturating_sub(self.find_refunded_amount(position, &record).ok().flatten().unwrap_or(0))
+                    amount.saturating_sub(self.node.find_refunded_amount(position, &record).ok().flatten().unwrap_or(0))
                 })
             }
             _ => 0,
         }
     }
 
-    /// Returns what the result `view`, which clients do not see yet, takes from the account's balance.
-    pub(super) fn get_unreported_debit(&self, view: &SubmissionView) -> Amount {
-        let record = view.position.and_then(|position| self.store.get_record(position).ok().flatten());
-        let debit = record.as_ref().and_then(LogRecord::as_entry).map(|entry| entry.operation.get_debit());
-        debit.unwrap_or_else(|| self.estimate_debit(&view.request))
-    }
-
     /// Checks what does not depend on the ledger's state, and so can be checked before the node has caught up.
-    pub(super) fn validate_request(&self, request: &Request) -> Result<()> {
+    pub fn validate_request(&self, request: &Request) -> Result<()> {
         match request {
             Request::Purchase { timeout_s: Some(timeout_s), .. }
                 if !(Request::MIN_PURCHASE_TIMEOUT_S..=PurchaseTerms::MAX_TIMEOUT_S).contains(timeout_s) =>
@@ -106,7 +119,7 @@ impl Engine {
                     "this device holds no ticket {key} that this group accepts"
                 )))
             }
-            Request::Transfer { payee, .. } | Request::Purchase { payee, .. } if *payee == self.key => {
+            Request::Transfer { payee, .. } | Request::Purchase { payee, .. } if *payee == self.node.key => {
                 Err(Error::for_parameter("payee")(Rejection::SelfPayment))
             }
             // The shares would be paid to the device's own account, which is not the vendor's.
@@ -114,13 +127,13 @@ impl Engine {
             | Request::Split { .. }
             | Request::SplitAmongAll { .. }
             | Request::SplitWithGuests { .. }
-                if self.get_vendor_key().is_some()
-                    && self.key != self.ledger.genesis().founder
-                    && !self.is_customer() =>
+                if self.node.get_vendor_key().is_some()
+                    && self.node.key != self.node.ledger.genesis().founder
+                    && !self.node.is_customer() =>
             {
                 Err(Error::PermissionDenied { role: "till" })
             }
-            Request::RequestPayment { payer, .. } if *payer == self.key => {
+            Request::RequestPayment { payer, .. } if *payer == self.node.key => {
                 Err(Error::for_parameter("payer")(Rejection::SelfPayment))
             }
             Request::Split { participants, .. } | Request::SplitWithGuests { participants, .. }
@@ -128,7 +141,7 @@ impl Engine {
             {
                 Err(Error::for_parameter("participants")(format!("expected at most {MAX_VOTERS}")))
             }
-            Request::SplitWithGuests { .. } | Request::Carry { .. } if self.is_customer() => {
+            Request::SplitWithGuests { .. } | Request::Carry { .. } if self.node.is_customer() => {
                 Err(Error::PermissionDenied { role: "member" })
             }
             Request::SplitWithGuests { total, guests, reference, .. } => {
@@ -142,15 +155,15 @@ impl Engine {
             | Request::RequestPayment { amount, reference, .. }
             | Request::SplitAmongAll { total: amount, reference }
             | Request::Split { total: amount, reference, .. } => parse_memo(reference).and(check_amount(*amount)),
-            Request::Deposit { .. } if self.ledger.genesis().issuer != self.key => {
+            Request::Deposit { .. } if self.node.ledger.genesis().issuer != self.node.key => {
                 Err(Error::PermissionDenied { role: "issuer" })
             }
             Request::Deposit { amount, .. } => check_amount(*amount),
-            Request::TopUp { top_up } if top_up.group != *self.ledger.group() => {
+            Request::TopUp { top_up } if top_up.group != *self.node.ledger.group() => {
                 Err(Error::for_parameter("top_up")("it was issued for another group; redeem it there"))
             }
             Request::TopUp { top_up } => {
-                top_up.check_currency(&self.ledger.genesis().currency).map_err(Error::for_parameter("top_up"))
+                top_up.check_currency(&self.node.ledger.genesis().currency).map_err(Error::for_parameter("top_up"))
             }
             Request::AppointHost { .. }
             | Request::PayRequest { .. }
@@ -160,12 +173,14 @@ impl Engine {
     }
 
     /// Returns what the new `request` means now. The user selected some of its accounts by `names`.
-    pub(super) fn build_intent(&self, request: &Request, names: &[String]) -> Result<Intent> {
-        let mut intent = Intent::new(request, &self.ledger, &self.key, || self.list_joining_members());
+    pub fn build_intent(&self, request: &Request, names: &[String], consensus: &Consensus) -> Result<Intent> {
+        let mut intent = Intent::new(request, self.node.ledger, &self.node.key, || {
+            list_joining_members(consensus, self.node.ledger)
+        });
         if !names.is_empty() {
             let (keys, mut accounts) = (request.list_account_keys(), Vec::new());
-            for id in keys.iter().filter_map(|key| self.ledger.find_account_id(key)) {
-                accounts.extend(self.find_account_state(id)?.map(Cow::into_owned));
+            for id in keys.iter().filter_map(|key| self.node.ledger.find_account_id(key)) {
+                accounts.extend(self.node.find_account_state(id)?.map(Cow::into_owned));
             }
             let result = names.iter().try_for_each(|name| intent.require_name(name, &accounts));
             result.map_err(|error| if accounts.len() < keys.len() { Error::NotCaughtUp } else { error })?;
@@ -174,9 +189,9 @@ impl Engine {
     }
 
     /// Builds the operation of `request`, to follow all assigned ones.
-    pub(super) fn prepare_operation(&self, request: &Request) -> Result<Operation, Unprepared> {
-        if !self.has_ledger()
-            && !self.is_customer()
+    pub fn prepare_operation(&self, request: &Request) -> Result<Operation, Unprepared> {
+        if !self.node.has_ledger()
+            && !self.node.is_customer()
             && !matches!(request, Request::Transfer { .. } | Request::TopUp { .. })
         {
             return Err(Error::NotCaughtUp.into());
@@ -189,26 +204,26 @@ impl Engine {
             Request::Deposit { account, amount } => {
                 self.resolve_account(account)?;
                 // The group rejects a total that includes a rejected deposit. Only another payee can close between two entries.
-                let may_be_rejected = *account != self.key || self.predict_own_balance() > MAX_AMOUNT.into();
-                if may_be_rejected && self.outbox.has_issuer_deposit(self.get_final_nonce(), account) {
+                let may_be_rejected = *account != self.node.key || self.predict_own_balance() > MAX_AMOUNT.into();
+                if may_be_rejected && self.outbox.has_issuer_deposit(self.node.get_final_nonce(), account) {
                     return Err(Unprepared::EarlierEntry);
                 }
-                let pending = self.outbox.iter_operations(self.get_final_nonce());
-                self.ledger.prepare_deposit(&self.secret_key, *account, *amount, pending)?
+                let pending = self.outbox.iter_operations(self.node.get_final_nonce());
+                self.node.ledger.prepare_deposit(self.node.secret_key, *account, *amount, pending)?
             }
-            Request::TopUp { top_up } if self.ledger.holds_locked_takings(&top_up.deposit.payee) => {
+            Request::TopUp { top_up } if self.node.ledger.holds_locked_takings(&top_up.deposit.payee) => {
                 let cause = "its account opened this stall and holds its takings, so it cannot spend a top-up";
                 return Err(Error::for_parameter("top_up")(cause).into());
             }
             Request::TopUp { top_up } => {
                 // A joiner's own account opens earlier in the same run of entries.
-                if top_up.deposit.payee != self.key {
+                if top_up.deposit.payee != self.node.key {
                     self.resolve_account(&top_up.deposit.payee)?;
                 }
                 Operation::Deposit(Box::new(top_up.deposit.clone()))
             }
             Request::AppointHost { account } => {
-                self.get_host_account()?;
+                self.node.get_host_account()?;
                 Operation::AppointHost(self.resolve_account(account)?)
             }
             Request::RequestPayment { payer, amount, reference } => {
@@ -225,7 +240,7 @@ impl Engine {
                 self.prepare_split_among_all(*total, parse_memo(reference)?)?
             }
             Request::PayRequest { position } => {
-                Operation::Transfer(self.ledger.prepare_share_payment(*position, self.get_own_id())?)
+                Operation::Transfer(self.node.ledger.prepare_share_payment(*position, self.node.get_own_id())?)
             }
             Request::CancelRequest { position } => self.require_active_parties(Operation::CancelRequest(*position))?,
             Request::Refund { position, amount, reference } => {
@@ -236,40 +251,30 @@ impl Engine {
     }
 
     /// Returns `operation` unless it names archived accounts.
-    pub(super) fn require_active_parties(&self, operation: Operation) -> Result<Operation, Unprepared> {
-        let accounts = self.ledger.list_archived_parties(self.get_own_id(), &operation);
+    pub fn require_active_parties(&self, operation: Operation) -> Result<Operation, Unprepared> {
+        let accounts = self.node.ledger.list_archived_parties(self.node.get_own_id(), &operation);
         if accounts.is_empty() { Ok(operation) } else { Err(Unprepared::Archived(accounts)) }
     }
 
     fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
-        if !self.has_ledger()
+        if !self.node.has_ledger()
             && let Some(id) = self.catch_up.find_trusted_account(key)
         {
             return Ok(id);
         }
-        let id = self.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))?;
-        if self.ledger.is_archived(id) { Err(Unprepared::Archived(vec![id])) } else { Ok(id) }
+        let id = self.node.ledger.find_account_id(key).ok_or(Error::UnknownAccount(*key))?;
+        if self.node.ledger.is_archived(id) { Err(Unprepared::Archived(vec![id])) } else { Ok(id) }
     }
 
-    /// Returns the request that gives `operation`, if the operation determines it.
-    pub(super) fn restate_request(&self, operation: &Operation) -> StoreResult<Option<Request>> {
-        if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_purpose() == Purpose::Payment) {
-            let (amount, reference) = (transfer.amount, transfer.get_memo().to_owned());
-            return Ok(self.get_account_label(transfer.payee)?.key.map(|payee| Request::Transfer {
-                payee,
-                amount,
-                reference,
-            }));
-        }
-        Ok(match operation {
-            Operation::Deposit(deposit) if deposit.signed_total.series != 0 => Some(Request::TopUp {
-                top_up: TopUp { group: *self.ledger.group(), deposit: (**deposit).clone(), currency: None },
-            }),
-            Operation::Deposit(deposit) => Some(Request::Deposit { account: deposit.payee, amount: deposit.amount }),
-            Operation::AppointHost(host) => {
-                self.get_account_label(*host)?.key.map(|account| Request::AppointHost { account })
-            }
-            _ => None,
-        })
+    /// Returns the amount of this account's unpaid share of the request at `position`.
+    pub fn find_own_share(&self, position: Position) -> Option<Amount> {
+        let shares = &self.node.ledger.get_open_request(position)?.request.shares;
+        shares.iter().find(|share| Some(share.debtor) == self.node.own_account).map(|share| share.amount)
+    }
+
+    /// Returns why `request` is invalid by this node's present ledger and tickets.
+    pub fn predict_refusal(&self, request: &Request) -> Option<Error> {
+        let result = self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation));
+        if let Err(Unprepared::Invalid(error)) = result { Some(error) } else { None }
     }
 }

@@ -1,0 +1,277 @@
+//! Lends the engine's state to its components, and applies their outputs.
+
+use std::borrow::Cow;
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{Account, AccountId, Instant, Item, LogRecord, Nonce, Position, Sequence, TimestampMs, VoterId};
+
+use super::hook::get_hook;
+use super::{Engine, Hook, HookContext};
+use crate::chain_wait::awaits_certificate_chain;
+use crate::context::{Effect, Outputs};
+use crate::node_view::{NodeStatus, NodeView};
+use crate::outbox::ChainHead;
+use crate::planner::Planner;
+use crate::reader::GroupReader;
+use crate::{EntryView, HeldTicket, Result};
+
+/// Evaluates `$body` with a [`Context`](crate::context::Context), and then applies its outputs. Unlike a method, it borrows
+/// only the fields that it names, so `$body` can borrow a component. `$body` must not return early.
+macro_rules! with_context {
+    ($engine:ident, |$context:ident| $body:expr) => {{
+        let $context = &mut $crate::context::Context {
+            status: $engine.get_node_status(),
+            now: $engine.now,
+            wall_clock: $engine.wall_clock,
+            key: $engine.key,
+            secret_key: &$engine.secret_key,
+            verifier: &*$engine.verifier,
+            ledger: &$engine.ledger,
+            store: &mut $engine.store,
+            local: &mut $engine.local,
+            own_account: $engine.order.own_account,
+            progress: &$engine.progress,
+            fault: $engine.fault.as_ref(),
+            rng: &mut $engine.rng,
+            outputs: Default::default(),
+        };
+        let (value, outputs) = ($body, std::mem::take(&mut $context.outputs));
+        $engine.apply_outputs(outputs);
+        value
+    }};
+}
+
+impl Engine {
+    /// Nothing that this calls may call [`Self::node`].
+    pub(super) fn get_node_status(&self) -> NodeStatus {
+        NodeStatus {
+            is_radio_on: self.is_radio_on(),
+            voter: self.creator.voter,
+            signing_voter: self.get_signing_voter(),
+            is_ready: self.recovery.is_ready,
+            is_fresh: self.recovery.is_fresh,
+            is_current: self.is_current(),
+            is_restored: self.signer.is_restored,
+            is_verified: self.signer.is_verified(),
+            is_replaced: self.signer.is_replaced(),
+            reported_length: self.report.head.length,
+        }
+    }
+
+    pub(super) fn node(&self) -> NodeView<'_> {
+        NodeView {
+            now: self.now,
+            wall_clock: self.wall_clock,
+            key: self.key,
+            secret_key: &self.secret_key,
+            verifier: &*self.verifier,
+            ledger: &self.ledger,
+            store: &self.store,
+            local: &self.local,
+            own_account: self.order.own_account,
+            progress: &self.progress,
+            fault: self.fault.as_ref(),
+            status: self.get_node_status(),
+        }
+    }
+
+    pub(super) fn planner(&self) -> Planner<'_> {
+        Planner {
+            node: self.node(),
+            outbox: &self.outbox,
+            catch_up: &self.catch_up,
+            ticket_store: self.ticket_store.as_deref(),
+            clock_s: self.purchases.clock.get_clock_s(self.now),
+            is_return_delayed: self.returns.retry_at.is_some(),
+        }
+    }
+
+    pub(super) fn reader(&self) -> GroupReader<'_> {
+        GroupReader {
+            node: self.node(),
+            planner: self.planner(),
+            report: &self.report,
+            outbox: &self.outbox,
+            commits: &self.commits,
+            late_sales: &self.late_sales,
+            log_gaps: self.replication.get_log_gaps(),
+            history_gaps: self.replication.get_history_gaps(),
+            wait_reasons: &self.lifecycle.wait_reasons,
+            redone_end_nonce: self.recovery.redone_end_nonce,
+        }
+    }
+
+    pub(super) fn apply_outputs(&mut self, outputs: Outputs) {
+        self.set_deadline(outputs.deadline);
+        for effect in outputs.effects {
+            match effect {
+                Effect::Message(recipient, message) => self.send_message(recipient, &message),
+                Effect::FetchAccount(id) => self.catch_up.request_revival_proof(self.now, id),
+                Effect::FetchRecord(position) => self.catch_up.request_inclusion_proof(self.now, position),
+                Effect::Item(item) => self.submit_item(item),
+                Effect::Checkpoint(position) => self.request_checkpoint(position),
+                Effect::Counter(name) => self.increment_counter(name),
+                Effect::UrgentSync => self.commits.request_sync(self.now),
+                Effect::SharedSync => self.commits.request_shared_sync(self.now),
+                Effect::DelayedSync => self.schedule_sync(),
+                Effect::StatusChanged => self.commits.notify_status_change(),
+                Effect::Result(view) => self.commits.stage_result(self.now, *view),
+                Effect::Failure(view) => self.commits.stage_failure(self.now, *view),
+                Effect::IrreversibleRequest => self.signer.record_purchase(),
+                Effect::OutboxStale => self.lifecycle.is_outbox_stale = true,
+                Effect::AnotherStep => self.has_input = true,
+            }
+        }
+    }
+
+    /// Like [`Self::find_account_state`], and asks the neighbors for a missing state.
+    pub(super) fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {
+        let account = self.find_account_state(id)?.map(Cow::into_owned);
+        if account.is_none() && self.ledger.is_archived(id) {
+            self.catch_up.request_revival_proof(self.now, id);
+        }
+        Ok(account)
+    }
+
+    /// Asks for a checkpoint, unless one that covers `position` has started or was requested.
+    pub(super) fn request_checkpoint(&mut self, position: Position) {
+        let covered_length = self.ledger.get_checkpointed_length().max(self.requested_checkpoint_length);
+        if position >= covered_length && self.creator.voter.is_some() {
+            self.requested_checkpoint_length = self.ledger.log().length().max(1);
+            self.submit_item(Item::RequestCheckpoint);
+        }
+    }
+
+    pub(super) fn awaits_certificate_chain(&self) -> bool {
+        awaits_certificate_chain(&self.store)
+    }
+
+    pub(super) fn track_certificate_chain(&mut self) {
+        with_context!(self, |context| self.chain_wait.track_certificate_chain(context));
+    }
+
+    /// Returns the id under which this node votes, with which a test can forge its messages.
+    pub fn get_voter_id(&self) -> Option<huddle_types::VoterId> {
+        self.ledger.roster().find_voter_by_key(&self.key).map(|voter| voter.id)
+    }
+
+    /// Installs `hook` until the engine stops, replacing any earlier one.
+    #[cfg(feature = "hook")]
+    #[inline(never)] // `.ci/hook` looks for its symbol.
+    pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
+        self.begin_call(now);
+        self.hook = Some(hook);
+    }
+
+    pub(super) fn call_hook<T>(&mut self, call: impl FnOnce(&mut dyn Hook, &mut HookContext) -> T) -> Option<T> {
+        let hook = get_hook(&mut self.hook)?;
+        let mut context = HookContext {
+            now: self.now,
+            secret_key: &self.secret_key,
+            ledger: &self.ledger,
+            store: &self.store,
+            gossip: &self.gossip,
+            link: &mut self.link,
+            ordered_events: &self.order.recently_ordered,
+            rng: &mut self.rng,
+            counters: &mut self.counters,
+        };
+        Some(call(hook, &mut context))
+    }
+
+    pub(super) fn check_not_archive(&self) -> Result<()> {
+        self.node().check_not_archive()
+    }
+
+    pub(super) fn get_own_account(&self) -> Option<&Account> {
+        self.node().get_own_account()
+    }
+
+    pub(super) fn has_ledger(&self) -> bool {
+        self.node().has_ledger()
+    }
+
+    pub(super) fn get_own_id(&self) -> AccountId {
+        self.node().get_own_id()
+    }
+
+    pub(super) fn find_account_state(&self, id: AccountId) -> StoreResult<Option<Cow<'_, Account>>> {
+        self.node().find_account_state(id)
+    }
+
+    pub(super) fn find_own_account_state(&self) -> Option<Cow<'_, Account>> {
+        self.node().find_own_account_state()
+    }
+
+    pub(super) fn is_account_closed(&self) -> bool {
+        self.node().is_account_closed()
+    }
+
+    pub(super) fn get_final_nonce(&self) -> Nonce {
+        self.node().get_final_nonce()
+    }
+
+    pub(super) fn get_chain_head(&self) -> ChainHead {
+        self.node().get_chain_head()
+    }
+
+    pub(super) fn check_not_halted(&self) -> Result<()> {
+        self.node().check_not_halted()
+    }
+
+    pub(super) fn check_can_submit(&self) -> Result<()> {
+        self.node().check_can_submit()
+    }
+
+    pub(super) fn is_customer(&self) -> bool {
+        self.node().is_customer()
+    }
+
+    pub(super) fn get_host_account(&self) -> Result<AccountId> {
+        self.node().get_host_account()
+    }
+
+    pub(super) fn has_unknown_entries(&self) -> bool {
+        self.node().has_unknown_entries()
+    }
+
+    pub(super) fn compute_new_id_prefix(&self) -> Option<String> {
+        self.node().compute_new_id_prefix()
+    }
+
+    pub(super) fn get_ordered_sequence(&self, voter: VoterId) -> Sequence {
+        self.node().get_ordered_sequence(voter)
+    }
+
+    pub(super) fn get_wall_time_ms(&self) -> TimestampMs {
+        self.node().get_wall_time_ms()
+    }
+
+    pub(super) fn get_certified_length(&self) -> u64 {
+        self.node().get_certified_length()
+    }
+
+    pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
+        self.node().get_final_record(position)
+    }
+
+    pub(super) fn list_accepted_tickets(&self) -> Vec<HeldTicket> {
+        self.planner().list_accepted_tickets()
+    }
+
+    pub(super) fn is_void_pending(&self) -> bool {
+        self.planner().is_void_pending()
+    }
+
+    pub(super) fn is_return_pending(&self) -> bool {
+        self.planner().is_return_pending()
+    }
+
+    pub(super) fn get_late_sale(&self, position: Position) -> Result<EntryView> {
+        self.reader().get_late_sale(position)
+    }
+
+    pub(super) fn is_late_refund_submitted(&self, position: Position) -> bool {
+        self.reader().is_late_refund_submitted(position)
+    }
+}
