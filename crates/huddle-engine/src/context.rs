@@ -2,10 +2,12 @@
 //!
 //! A component never calls another one. It queues an [`Effect`], which the engine applies when the call has returned.
 
+use std::borrow::Cow;
+
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
-use huddle_store::Store;
-use huddle_types::{AccountId, Instant, Item, Position, PublicKey, SecretKey, Verifier};
+use huddle_store::{Result as StoreResult, Store};
+use huddle_types::{Account, AccountId, Instant, Item, Position, PublicKey, SecretKey, Verifier};
 use rand::rngs::ChaCha20Rng;
 
 use crate::clock::WallClock;
@@ -109,6 +111,15 @@ impl Context<'_> {
 
     pub fn increment_counter(&mut self, name: &'static str) {
         self.push_effect(Effect::Counter(name));
+    }
+
+    /// Like [`NodeView::find_account_state`], and asks the neighbors for a missing state.
+    pub fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {
+        let account = self.node().find_account_state(id)?.map(Cow::into_owned);
+        if account.is_none() && self.ledger.is_archived(id) {
+            self.push_effect(Effect::FetchAccount(id));
+        }
+        Ok(account)
     }
 
     pub fn set_deadline(&mut self, time: Option<Instant>) {

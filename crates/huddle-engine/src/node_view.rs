@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use huddle_ledger::{Ledger, get_refunded_total};
+use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger, MAX_CLOCK_LEAD_S, get_refunded_total};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
     Account, AccountId, Amount, Instant, LogRecord, Nonce, Operation, Position, PublicKey, Purpose, SecretKey,
@@ -69,6 +69,26 @@ impl<'a> NodeView<'a> {
     /// Returns whether this device can submit nothing more.
     pub fn has_ended(&self) -> bool {
         self.check_can_submit().is_err()
+    }
+
+    /// Returns whether nothing becomes final without this node.
+    pub fn is_sole_voter(&self) -> bool {
+        self.ledger.roster().voters.len() == 1 && self.status.signing_voter.is_some()
+    }
+
+    pub fn has_wall_clock_jumped(&self) -> bool {
+        let usable_leads_s = -i64::from(CLOCK_TOLERANCE_S)..=MAX_CLOCK_LEAD_S.into();
+        self.get_clock_lead_s().is_some_and(|lead_s| !usable_leads_s.contains(&lead_s))
+    }
+
+    /// Returns how far this voter's reading of the group's clock is ahead of the last block, if it can order a purchase.
+    pub fn get_clock_lead_s(&self) -> Option<i64> {
+        let is_ordering = self.status.signing_voter.is_some() && !self.ledger.is_dissolved();
+        let account = self.own_account.filter(|_| is_ordering)?;
+        Some(
+            self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
+                - i64::from(self.ledger.get_block_clock_s()),
+        )
     }
 
     pub fn get_vendor_key(&self) -> Option<PublicKey> {

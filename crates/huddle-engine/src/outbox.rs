@@ -13,6 +13,7 @@
 
 mod client_request;
 mod intent;
+mod lost_entries;
 mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -283,6 +284,15 @@ impl Outbox {
             let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
             self.refuse_request(index, reason);
         }
+    }
+
+    /// Returns whether `request` must wait for the result of an earlier purchase.
+    pub fn is_second_attempt(&self, request: &Request) -> bool {
+        request.is_purchase() && self.has_signed_purchase()
+    }
+
+    pub fn has_signed_purchase(&self) -> bool {
+        self.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
     }
 
     pub fn list_unsigned_purchases(&self) -> Vec<SubmissionIndex> {

@@ -8,6 +8,8 @@
 //! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
 //! replies with its own summary.
 
+pub(crate) mod exchange;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

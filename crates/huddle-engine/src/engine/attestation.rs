@@ -105,7 +105,8 @@ impl Engine {
         }
         let log_lengths = roster.voters.iter().filter_map(|voter| attestation.log_lengths.get(&voter.key));
         if log_lengths.filter(|&&length| length <= self.ledger.log().length()).count() >= roster.get_quorum() {
-            (attestation.is_complete, self.lifecycle.is_outbox_stale) = (true, true);
+            attestation.is_complete = true;
+            self.submissions.mark_stale();
         }
     }
 

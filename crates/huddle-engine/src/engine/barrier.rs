@@ -101,7 +101,8 @@ impl Engine {
     fn start_barrier_proof(&mut self) -> u64 {
         if self.barriers.last_covered.is_none() {
             self.recovery.proof = Default::default();
-            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+            self.submissions.mark_stale();
+            self.has_input = true;
         }
         *self.barriers.last_covered.get_or_insert(self.barriers.last_requested)
     }
@@ -155,7 +156,8 @@ impl Engine {
             self.barriers.passed_length = self.ledger.log().length();
             // An own event may have just ordered a refund, which the tickets must show before a request is judged.
             self.return_ticket_value();
-            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+            self.submissions.mark_stale();
+            self.has_input = true;
             self.commits.request_shared_sync(self.now);
         }
     }

@@ -57,7 +57,7 @@ impl Engine {
         let max_bytes = if is_following && !is_unheard { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let final_nonce = self.get_final_nonce();
         let pending_count = if is_archived { 0 } else { self.outbox.iter_operations(final_nonce).count() };
-        if pending_count == 0 && items.is_empty() && !self.has_prerequisites() {
+        if pending_count == 0 && items.is_empty() && !self.submissions.has_prerequisites() {
             return;
         }
         let voter_count = self.ledger.roster().voters.len();
@@ -133,8 +133,10 @@ impl Engine {
         // Without backups, a second copy is cheaper than the timeout that a lost request costs.
         let lacks_backups = is_routed || self.is_customer() && self.ledger.roster().voters.len() == 1;
         let request = CarryRequest { carrier_index, items };
-        let message = match self.has_prerequisites() {
-            true => Message::CarryWithPrerequisites(request, Box::new(self.sign_prerequisites())),
+        let message = match self.submissions.has_prerequisites() {
+            true => {
+                Message::CarryWithPrerequisites(request, Box::new(self.submissions.sign_prerequisites(self.node())))
+            }
             false => Message::Carry(request),
         };
         let is_cheap = self.get_byte_interval() * codec::get_encoded_size(&message) as u32 <= MAX_COPY_DURATION;

@@ -191,7 +191,7 @@ impl Engine {
                     self.set_claimed_length(log_length);
                     self.creator.is_rule_stale = true;
                 }
-                Output::RevivalProof(_) => self.lifecycle.is_outbox_stale = true,
+                Output::RevivalProof(_) => self.submissions.mark_stale(),
                 Output::Conflict(conflict) => self.record_conflict(&conflict)?,
             }
         }
@@ -272,7 +272,7 @@ impl Engine {
             self.local.missed_ranges[index].start = end;
             self.local.missed_ranges.retain(|range| !range.is_empty());
             self.save_local_state();
-            self.lifecycle.is_outbox_stale = true;
+            self.submissions.mark_stale();
         }
         Ok(())
     }

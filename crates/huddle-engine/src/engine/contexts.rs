@@ -3,16 +3,23 @@
 use std::borrow::Cow;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Account, AccountId, Instant, Item, LogRecord, Nonce, Position, Sequence, TimestampMs, VoterId};
+use huddle_types::{
+    Account, AccountId, Height, Instant, Item, LogRecord, Nonce, Operation, Position, Sequence, TimestampMs, VoterId,
+};
 
 use super::hook::get_hook;
 use super::{Engine, Hook, HookContext};
+use crate::carry::HeldItem;
 use crate::chain_wait::awaits_certificate_chain;
 use crate::context::{Effect, Outputs};
+use crate::message::PrerequisiteRequest;
 use crate::node_view::{NodeStatus, NodeView};
 use crate::outbox::ChainHead;
-use crate::planner::Planner;
+use crate::planner::{Planner, PlannerInputs};
+use crate::purchase_clock::QuorumSignals;
 use crate::reader::GroupReader;
+use crate::submissions::OutboxEditor;
+use crate::submissions::prerequisites::{accept_prerequisites, prepare_revival};
 use crate::{EntryView, HeldTicket, Result};
 
 /// Evaluates `$body` with a [`Context`](crate::context::Context), and then applies its outputs. Unlike a method, it borrows
@@ -39,6 +46,27 @@ macro_rules! with_context {
         $engine.apply_outputs(outputs);
         value
     }};
+}
+
+macro_rules! build_planner_inputs {
+    ($engine:ident) => {
+        PlannerInputs {
+            catch_up: &$engine.catch_up,
+            ticket_store: $engine.ticket_store.as_deref(),
+            clock_s: $engine.purchases.get_clock_s($engine.now),
+            is_return_delayed: $engine.returns.is_delayed(),
+        }
+    };
+}
+
+macro_rules! build_quorum_signals {
+    ($engine:ident) => {
+        $crate::purchase_clock::QuorumSignals {
+            is_receiving: $engine.is_quorum_receiving(),
+            is_busy: $engine.consensus.has_unordered_payload(),
+            gossip: &$engine.gossip,
+        }
+    };
 }
 
 impl Engine {
@@ -76,14 +104,7 @@ impl Engine {
     }
 
     pub(super) fn planner(&self) -> Planner<'_> {
-        Planner {
-            node: self.node(),
-            outbox: &self.outbox,
-            catch_up: &self.catch_up,
-            ticket_store: self.ticket_store.as_deref(),
-            clock_s: self.purchases.clock.get_clock_s(self.now),
-            is_return_delayed: self.returns.retry_at.is_some(),
-        }
+        Planner { node: self.node(), outbox: &self.outbox, inputs: build_planner_inputs!(self) }
     }
 
     pub(super) fn reader(&self) -> GroupReader<'_> {
@@ -96,7 +117,7 @@ impl Engine {
             late_sales: &self.late_sales,
             log_gaps: self.replication.get_log_gaps(),
             history_gaps: self.replication.get_history_gaps(),
-            wait_reasons: &self.lifecycle.wait_reasons,
+            wait_reasons: self.submissions.get_wait_reasons(),
             redone_end_nonce: self.recovery.redone_end_nonce,
         }
     }
@@ -118,19 +139,10 @@ impl Engine {
                 Effect::Result(view) => self.commits.stage_result(self.now, *view),
                 Effect::Failure(view) => self.commits.stage_failure(self.now, *view),
                 Effect::IrreversibleRequest => self.signer.record_purchase(),
-                Effect::OutboxStale => self.lifecycle.is_outbox_stale = true,
+                Effect::OutboxStale => self.submissions.mark_stale(),
                 Effect::AnotherStep => self.has_input = true,
             }
         }
-    }
-
-    /// Like [`Self::find_account_state`], and asks the neighbors for a missing state.
-    pub(super) fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {
-        let account = self.find_account_state(id)?.map(Cow::into_owned);
-        if account.is_none() && self.ledger.is_archived(id) {
-            self.catch_up.request_revival_proof(self.now, id);
-        }
-        Ok(account)
     }
 
     /// Asks for a checkpoint, unless one that covers `position` has started or was requested.
@@ -189,10 +201,6 @@ impl Engine {
 
     pub(super) fn has_ledger(&self) -> bool {
         self.node().has_ledger()
-    }
-
-    pub(super) fn get_own_id(&self) -> AccountId {
-        self.node().get_own_id()
     }
 
     pub(super) fn find_account_state(&self, id: AccountId) -> StoreResult<Option<Cow<'_, Account>>> {
@@ -273,5 +281,50 @@ impl Engine {
 
     pub(super) fn is_late_refund_submitted(&self, position: Position) -> bool {
         self.reader().is_late_refund_submitted(position)
+    }
+
+    pub(super) fn has_pending_leave(&self) -> bool {
+        self.planner().has_pending_leave()
+    }
+
+    pub(super) fn find_pending_membership_operation(&self) -> Option<&Operation> {
+        self.planner().find_pending_membership_operation()
+    }
+
+    pub(super) fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {
+        with_context!(self, |context| context.fetch_account_state(id))
+    }
+
+    pub(super) fn request_revival(&mut self, account: AccountId) -> StoreResult<()> {
+        with_context!(self, |context| self.submissions.request_revival(context, account))
+    }
+
+    pub(super) fn prepare_revival(&mut self, account: AccountId, height: Height) -> StoreResult<Vec<Item>> {
+        with_context!(self, |context| prepare_revival(context, account, height))
+    }
+
+    pub(super) fn accept_prerequisites(&mut self, request: &PrerequisiteRequest) -> StoreResult<Vec<Item>> {
+        with_context!(self, |context| accept_prerequisites(context, request))
+    }
+
+    pub(super) fn edit_outbox<T>(&mut self, edit: impl FnOnce(&mut OutboxEditor) -> T) -> T {
+        // Only a refused request needs it, and it takes linear time.
+        let voter_heard_at = self.outbox.iter_unassigned().next().and_then(|_| self.get_roster_last_heard());
+        let inputs = build_planner_inputs!(self);
+        with_context!(self, |context| {
+            edit(&mut self.submissions.edit_outbox(context, &mut self.outbox, &self.commits, inputs, voter_heard_at))
+        })
+    }
+
+    pub(super) fn get_quorum_signals(&self) -> QuorumSignals<'_> {
+        build_quorum_signals!(self)
+    }
+
+    pub(super) fn awaits_quorum(&self, held: &HeldItem) -> bool {
+        self.purchases.awaits_quorum(self.node(), self.get_quorum_signals(), held)
+    }
+
+    pub(super) fn is_quorum_present(&self) -> bool {
+        self.get_quorum_signals().is_quorum_present(self.node())
     }
 }

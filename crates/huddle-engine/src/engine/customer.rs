@@ -78,13 +78,13 @@ impl Engine {
             self.till.discard_answers();
             return None;
         }
-        let clock_s = i64::from(self.ledger.get_block_clock_s()) + self.get_clock_lead_s().unwrap_or(0).max(0);
+        let clock_s = i64::from(self.ledger.get_block_clock_s()) + self.node().get_clock_lead_s().unwrap_or(0).max(0);
         let context = till::Context {
             now: self.now,
             ledger: &self.ledger,
             store: &self.store,
             secret_key: &self.secret_key,
-            clock_s: clock_s.try_into().ok().filter(|_| !self.has_wall_clock_jumped()),
+            clock_s: clock_s.try_into().ok().filter(|_| !self.node().has_wall_clock_jumped()),
             is_quorum_present: self.is_quorum_present(),
             is_durable: self.is_log_durable(),
             carrier_delay: self.get_carrier_delay(),
@@ -98,7 +98,7 @@ impl Engine {
     }
 
     pub(super) fn handle_customer_frame(&mut self, peer: PeerId, frame: &[u8]) -> StoreResult<()> {
-        if self.has_wall_clock_jumped() {
+        if self.node().has_wall_clock_jumped() {
             self.submit_item(Item::RequestCheckpoint);
         }
         let items = self.call_till(|till, context| till.handle_frame(context, peer, frame)).transpose()?;
@@ -169,7 +169,7 @@ impl Engine {
     pub(super) fn should_await_blocks(&mut self) -> bool {
         let (height, is_due) = (
             self.ledger.height(),
-            self.order.needs_blocks || self.consensus.has_unordered_payload() || self.has_prerequisites(),
+            self.order.needs_blocks || self.consensus.has_unordered_payload() || self.submissions.has_prerequisites(),
         );
         self.creator.unordered_since.take_if(|(earlier_height, _)| !is_due || *earlier_height != height);
         if !is_due || !self.is_idle_customer() {
@@ -193,8 +193,7 @@ impl Engine {
                 && (is_signed || self.outbox.iter_requests().any(has_known_payee))
                 && self.list_accepted_tickets().is_empty();
         }
-        let is_answered =
-            self.outbox.get_request_count() > 0 && self.purchases.clock.get_recent_clock_s(self.now).is_some();
+        let is_answered = self.outbox.get_request_count() > 0 && self.purchases.has_recent_answer(self.now);
         (is_signed || is_answered) && self.is_customer() && (!self.has_ledger() || self.signer.is_verified())
     }
 

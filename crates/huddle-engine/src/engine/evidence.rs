@@ -162,7 +162,7 @@ impl Engine {
                     self.submit_item(item);
                     submit_at = self.now + RESUBMISSION_INTERVAL;
                 } else if self.find_archived_forker(&key).is_some() {
-                    self.lifecycle.is_outbox_stale = true;
+                    self.submissions.mark_stale();
                     submit_at = self.now + SUBMISSION_DELAY;
                 } else {
                     continue;

@@ -3,7 +3,6 @@
 mod fallback_invites;
 mod presence_check;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_types::{
@@ -16,9 +15,8 @@ use self::presence_check::PresenceCheck;
 use super::Engine;
 use super::attestation::RequestOrigin;
 use super::handover::Handover;
-use crate::message::Prerequisites;
 use crate::outbox::SubmissionIndex;
-use crate::{Error, Phase, Result, SubmissionId, WaitReason};
+use crate::{Error, Phase, Result};
 
 /// How long a node that gave notice of sleep waits for its suspension.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,14 +29,6 @@ const RESUME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
-    /// Whether the ledger or a client has changed what [`Engine::update_outbox`] reads.
-    pub is_outbox_stale: bool,
-    /// When to judge a request that this node was too far behind to refuse.
-    pub outbox_retry_at: Option<Instant>,
-    /// What the group must order before requests get their nonces.
-    pub prerequisites: Prerequisites,
-    /// Why each request got no nonce in the last [`Engine::update_outbox`].
-    pub wait_reasons: BTreeMap<SubmissionId, WaitReason>,
     /// When the `Leave` stops waiting for the blocks of tickets.
     pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
@@ -63,10 +53,6 @@ impl Default for Lifecycle {
     fn default() -> Self {
         Self {
             phase: Phase::CatchingUp,
-            is_outbox_stale: true,
-            outbox_retry_at: None,
-            prerequisites: Prerequisites::default(),
-            wait_reasons: BTreeMap::new(),
             ticket_block_deadline: None,
             host_deadline: None,
             resume_retry_at: Instant::default(),
@@ -80,10 +66,6 @@ impl Default for Lifecycle {
             missing_count: None,
         }
     }
-}
-
-fn is_membership_operation(operation: &Operation) -> bool {
-    matches!(operation, Operation::Join(_) | Operation::Resume { .. } | Operation::Suspend | Operation::Leave)
 }
 
 impl Engine {
@@ -117,7 +99,7 @@ impl Engine {
         self.begin_call(now);
         self.check_not_halted()?;
         self.lifecycle.sleep_deadline.get_or_insert(self.now + SLEEP_TIMEOUT);
-        self.lifecycle.is_outbox_stale = true;
+        self.submissions.mark_stale();
         self.advance();
         Ok(())
     }
@@ -145,7 +127,7 @@ impl Engine {
     fn end_sleep(&mut self) -> Result<()> {
         self.lifecycle.sleep_deadline = None;
         self.lifecycle.presence_check.reset_addition();
-        self.lifecycle.is_outbox_stale = true;
+        self.submissions.mark_stale();
         if self.lifecycle.phase == Phase::Asleep {
             self.skip_buffered_datagrams();
             self.start_recovery();
@@ -215,6 +197,7 @@ impl Engine {
 
     fn restart_lifecycle(&mut self) {
         self.lifecycle = Lifecycle::default();
+        self.submissions = std::mem::take(&mut self.submissions).restart();
         self.replication.reset_handover();
         self.start_recovery();
         self.has_input = true;
@@ -276,10 +259,6 @@ impl Engine {
         self.store.discard_foreign_records()?;
         self.delete_headers();
         Ok(self.sync_store()?)
-    }
-
-    pub(super) fn has_pending_leave(&self) -> bool {
-        self.find_pending_membership_operation() == Some(&Operation::Leave)
     }
 
     /// Queues the `Join` if the account is not open yet. Halts if the ledger would refuse it. Returns false if the
@@ -359,9 +338,9 @@ impl Engine {
     fn may_lack_host(&mut self, admission: &Admission) -> bool {
         let deadline = *self.lifecycle.host_deadline.get_or_insert(self.now + HOST_TIMEOUT);
         let is_unknown = matches!(&admission.credential, Credential::Invite(grant) if !self.ledger.is_host(grant.host));
-        self.lifecycle.outbox_retry_at = (is_unknown && !self.is_current() && self.now < deadline).then_some(deadline);
-        self.set_deadline(self.lifecycle.outbox_retry_at);
-        self.lifecycle.outbox_retry_at.is_some()
+        let retry_at = (is_unknown && !self.is_current() && self.now < deadline).then_some(deadline);
+        self.set_outbox_retry(retry_at);
+        retry_at.is_some()
     }
 
     /// Queues a `Resume` if this node is awake and neither has nor is about to get a voter id that it can use.
@@ -408,8 +387,7 @@ impl Engine {
             && !self.needs_salted_entry()
             && self.order.own_account.is_some_and(|account| !self.ledger.is_resume_allowed(account));
         if is_needed && (is_behind || is_rate_limited || !self.check_voters_before_addition()) {
-            self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
-            self.set_deadline(self.lifecycle.outbox_retry_at);
+            self.set_outbox_retry(Some(self.now + self.gossip.get_period()));
         } else if is_needed {
             self.lifecycle.presence_check.reset_addition();
             self.lifecycle.resume_retry_at = self.now + RESUME_RETRY_INTERVAL;
@@ -437,7 +415,7 @@ impl Engine {
         // A request whose nonce an unknown entry consumed gets another once the history shows that.
         let has_unassigned_requests = self.outbox.iter_unassigned().next().is_some()
             || self.has_unknown_entries() && self.outbox.get_request_count() > 0
-            || self.has_pending_refund_before(SubmissionIndex::MAX);
+            || self.planner().has_pending_refund_before(SubmissionIndex::MAX);
         match (self.local.is_leaving, self.find_pending_membership_operation()) {
             (true, pending) if pending != Some(&Operation::Leave) && !has_unassigned_requests => self.queue_leave(),
             (false, Some(Operation::Resume { .. })) => self.queue_operation(Operation::Suspend),
@@ -453,8 +431,7 @@ impl Engine {
         if !self.must_await_joiner() {
             return self.queue_operation(Operation::Leave);
         }
-        self.lifecycle.outbox_retry_at = Some(self.now + self.gossip.get_period());
-        self.set_deadline(self.lifecycle.outbox_retry_at);
+        self.set_outbox_retry(Some(self.now + self.gossip.get_period()));
     }
 
     /// Returns whether the ledger expects this node to vote.
@@ -463,11 +440,6 @@ impl Engine {
         membership
             .filter(|_| !self.is_replaced_device() && !self.is_idle_sole_voter())
             .is_some_and(|membership| (membership.voter.is_some() || membership.is_resuming) && !membership.is_retiring)
-    }
-
-    /// Returns the last membership operation that is not executed yet.
-    fn find_pending_membership_operation(&self) -> Option<&Operation> {
-        self.outbox.iter_operations(self.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
     }
 
     pub(super) fn queue_operation(&mut self, operation: Operation) {
@@ -656,5 +628,10 @@ impl Engine {
                 || self.has_unordered_ticket_block()
                 || is_needed
                 || self.is_handover_unconfirmed())
+    }
+
+    fn set_outbox_retry(&mut self, time: Option<Instant>) {
+        self.submissions.set_retry_time(time);
+        self.set_deadline(time);
     }
 }

@@ -18,6 +18,7 @@ use rand::rngs::ChaCha20Rng;
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
+use crate::clock_correction::ClockCorrection;
 use crate::commit_pipeline::{CommitPipeline, DurableState};
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
@@ -25,11 +26,14 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
+use crate::purchase_clock::{PurchaseClock, handle_clock_query};
 use crate::report::Report;
 use crate::signer::Signer;
+use crate::submissions::Submissions;
 use crate::tables::{LOCAL_STATE, LocalState};
+use crate::ticket_returns::TicketReturns;
 use crate::till::Till;
-use crate::{Error, FailureStore, Fault, Notification, Phase, Result, TicketStore};
+use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
 
 #[macro_use]
 mod contexts;
@@ -41,19 +45,15 @@ mod barrier;
 mod beacon;
 mod carrying;
 mod catch_up;
-mod clock_correction;
 mod creation;
 mod customer;
 mod evidence;
 mod handover;
 mod hook;
-mod kitty;
-mod lost_submissions;
 mod membership;
 mod monitor;
 mod ordering;
 mod pause;
-mod purchases;
 mod queries;
 mod recovery;
 mod renewal;
@@ -63,7 +63,6 @@ mod signing;
 mod stall;
 mod start;
 mod submissions;
-mod tickets;
 mod watchdog;
 
 pub use self::barrier::Barrier;
@@ -92,8 +91,6 @@ pub struct Engine {
 
     store: Store,
     ticket_store: Option<Arc<dyn TicketStore>>,
-    /// Holds each withdrawal before the commit that lets clients see it.
-    failure_store: Option<Box<dyn FailureStore>>,
     link: Link,
     gossip: Gossip,
     consensus: Consensus,
@@ -123,9 +120,11 @@ pub struct Engine {
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
     order: ordering::OrderState,
-    purchases: purchases::Purchases,
+    purchases: PurchaseClock,
+    clock_correction: ClockCorrection,
+    submissions: Submissions,
     recovery: recovery::Recovery,
-    returns: tickets::Returns,
+    returns: TicketReturns,
     renewal: renewal::RenewalState,
     replacement_ping: replacement_ping::ReplacementPing,
     report: Report,
@@ -411,7 +410,8 @@ impl Engine {
             self.schedule_sync();
         }
         if self.is_current() && !was_current {
-            (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+            self.submissions.mark_stale();
+            self.has_input = true;
         }
         Ok(Some(durable))
     }
@@ -493,7 +493,9 @@ impl Engine {
                 self.handle_ping(sender, voter);
                 self.relay_ping(sender, voter);
             }
-            Ok(Message::ClockQuery(query)) => self.handle_clock_query(sender, &query),
+            Ok(Message::ClockQuery(query)) => {
+                with_context!(self, |context| handle_clock_query(context, sender, &query, self.link.is_broadcast()))
+            }
             Ok(Message::ClockReply(reply)) => self.handle_clock_reply(sender.member, reply),
             Ok(Message::Branch(message)) => self.handle_branch_message(message)?,
             Ok(Message::ChainMissing(signed)) => {
@@ -508,7 +510,9 @@ impl Engine {
             Ok(Message::Attestation { key, log_length, signature }) => {
                 self.handle_attestation(key, log_length, &signature)
             }
-            Ok(Message::Pending(message)) => self.handle_pending_message(message),
+            Ok(Message::Pending(message)) => {
+                with_context!(self, |context| self.pending_pool.receive_message(context, message))
+            }
             Ok(Message::Pong) => self.handle_pong(sender),
             Err(_) => self.increment_counter("malformed_messages"),
         }

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{AccountId, Amount, EntryOrigin, GroupId, GroupKey, Instant, Position, Voter};
+use huddle_ledger::DrawIndex;
+use huddle_types::{
+    AccountId, Amount, DoubleDrawProof, EntryOrigin, GroupId, GroupKey, Instant, Position, PublicKey, TicketRevocation,
+    Voter,
+};
 
 use super::Engine;
 use crate::node_view::NodeView;
@@ -336,5 +340,42 @@ impl Engine {
         let outputs = builder.into_outputs();
         self.apply_outputs(outputs);
         result
+    }
+
+    /// Returns a number that rises whenever [`Self::request_ticket_evidence`] has fetched something.
+    pub fn get_ticket_evidence_revision(&self) -> u64 {
+        self.catch_up.count_ticket_answers()
+    }
+
+    /// Adds the draws of the accounts that are not archived to `index`.
+    pub fn index_active_draws(&self, index: &mut DrawIndex) {
+        self.ledger.iter_accounts().for_each(|account| index.add_account(self.ledger.group(), account));
+    }
+
+    /// Adds the draws of the archived accounts that this node holds to `index`.
+    pub fn index_archived_draws(&self, index: &mut DrawIndex) -> Result<()> {
+        let archived_accounts = self.store.list_archived_accounts()?;
+        archived_accounts.iter().for_each(|archived| index.add_account(self.ledger.group(), &archived.account));
+        Ok(())
+    }
+
+    /// Returns the proofs for which the group blocked a ticket, as far as this node holds the log.
+    pub fn list_double_draw_proofs(&self) -> Result<Vec<DoubleDrawProof>> {
+        Ok(self.store.list_double_draw_proofs()?)
+    }
+
+    /// Returns the issuer's orders for which the group blocked a ticket, as far as this node holds the log.
+    pub fn list_revocations(&self) -> Result<Vec<TicketRevocation>> {
+        Ok(self.store.list_revocations()?)
+    }
+
+    /// Returns whether the group refuses the ticket with this `key`.
+    pub fn is_ticket_blocked(&self, key: &PublicKey) -> bool {
+        self.ledger.is_ticket_blocked(key)
+    }
+
+    /// Returns the key of this stall's vendor.
+    pub fn get_vendor_key(&self) -> Option<PublicKey> {
+        self.node().get_vendor_key()
     }
 }

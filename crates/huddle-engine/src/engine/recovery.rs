@@ -49,7 +49,8 @@ impl Engine {
         let Recovery { is_ready, target_length, redone_end_nonce, .. } = self.recovery;
         self.recovery = Recovery { is_ready, target_length, redone_end_nonce, ..Recovery::default() };
         self.report.mark_outdated();
-        (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
+        self.submissions.mark_stale();
+        self.creator.is_rule_stale = true;
     }
 
     /// Returns whether clients see this node's state as the group's.
@@ -108,7 +109,8 @@ impl Engine {
         tracing::debug!(log_length = self.ledger.log().length(), "ready to submit entries");
         self.recovery.is_ready = true;
         self.report.mark_outdated();
-        (self.lifecycle.is_outbox_stale, self.creator.is_rule_stale) = (true, true);
+        self.submissions.mark_stale();
+        self.creator.is_rule_stale = true;
         self.commits.request_sync(self.now);
     }
 

@@ -249,7 +249,9 @@ impl Engine {
     }
 
     pub(super) fn end_initial_idle(&mut self) {
-        self.lifecycle.is_outbox_stale |= std::mem::take(&mut self.is_idle_since_start);
+        if std::mem::take(&mut self.is_idle_since_start) {
+            self.submissions.mark_stale();
+        }
     }
 
     /// Returns whether the account has a voter id or is about to get one.

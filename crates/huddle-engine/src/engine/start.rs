@@ -212,11 +212,13 @@ impl Engine {
         let previous = std::mem::replace(self, Self::open(config, store, self.now)?);
         self.set_bitrate(previous.link.get_supplied_bitrate_bps());
         self.commits.replace_pipeline(&previous.commits);
-        (self.ticket_store, self.failure_store) = (previous.ticket_store, previous.failure_store);
+        self.ticket_store = previous.ticket_store;
+        self.submissions.take_failure_store(previous.submissions);
         self.hook = previous.hook;
         self.lifecycle.sleep_deadline = previous.lifecycle.sleep_deadline;
         self.barriers = previous.barriers.discard_proofs();
-        (self.lifecycle.is_outbox_stale, self.has_input) = (true, true);
+        self.submissions.mark_stale();
+        self.has_input = true;
         Ok(())
     }
 
@@ -291,8 +293,9 @@ impl Engine {
             counters: BTreeMap::new(),
             hook: None,
             ticket_store: None,
-            failure_store: None,
             purchases: Default::default(),
+            clock_correction: Default::default(),
+            submissions: Default::default(),
             returns: Default::default(),
             secret_key,
             key,

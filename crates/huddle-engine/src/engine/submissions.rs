@@ -1,19 +1,22 @@
-//! Takes each submission from its client id to at most one result.
-//!
-//! The steps have a fixed order: complete history, lookup by tag, policy, signature. An error describes the call, which
-//! stored nothing. It never says that another store has not executed the id.
+//! The calls that submit requests, and the steps that take them from the outbox to their results.
 
-mod assignment;
-pub(super) mod prerequisites;
-mod refusals;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use huddle_ledger::{Ledger, PrepareError};
+use huddle_link::MemberId;
 use huddle_store::Result as StoreResult;
-use huddle_types::{EntryRecord, Instant, LogRecord, Operation, Position, Rejection};
+use huddle_types::{Admission, DoubleDrawProof, Instant, Item, LogRecord, Position, Rejection, TicketRevocation};
 
 use super::Engine;
-use crate::outbox::{ClientRequest, Intent};
-use crate::tables::{OUTCOMES, Outcome};
-use crate::{Error, Phase, Request, Result, SubmissionId, SubmissionView};
+use crate::clock::WallClock;
+use crate::clock_correction::has_deadlines;
+use crate::message::ClockReply;
+use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
+use crate::pending_pool::exchange::ExchangeInputs;
+use crate::submissions::{Attempt, DeferredRequests};
+use crate::ticket_returns::DueReturn;
+use crate::{Error, FailureStore, Phase, Request, Result, SubmissionId, SubmissionView, TicketStore};
 
 impl Engine {
     /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
@@ -49,11 +52,11 @@ impl Engine {
         let client = ClientRequest { id: id.clone(), request };
         self.check_not_archive()?;
         self.check_not_halted()?;
-        if self.planner().has_lost_id_conflict(&client)? {
+        if client.has_lost_id_conflict(self.node())? {
             return Err(Error::SubmissionIdConflict(id));
         }
         let mut intent = Intent::default();
-        if self.planner().find_unclaimed_entry(&client)?.is_none() {
+        if client.find_unclaimed_entry(self.node())?.is_none() {
             self.check_new_request(&id, &client.request)?;
             intent = self.planner().build_intent(&client.request, names, &self.consensus)?;
             if matches!(client.request, Request::Dissolve {}) {
@@ -63,10 +66,19 @@ impl Engine {
         let applied_purchase = self.reader().find_unreported_purchase(&client.request).cloned();
         let index = self.outbox.push_with_intent(Some(client), intent);
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
-        self.start_expiry(index);
+        if self.edit_outbox(|editor| editor.start_expiry(index)) {
+            let signals = build_quorum_signals!(self);
+            with_context!(self, |context| self.purchases.handle_submission(
+                context.node(),
+                signals,
+                &self.outbox,
+                index
+            ));
+        }
         self.commits.stage_submission(self.now, id);
-        self.lifecycle.is_outbox_stale = true;
-        let result = self.refuse_withdrawn_request(index).and_then(|()| self.claim_entry(index));
+        self.submissions.mark_stale();
+        let result =
+            self.edit_outbox(|editor| editor.refuse_withdrawn_request(index).and_then(|()| editor.claim_entry(index)));
         if let Err(error) = result.and_then(|_| self.update_outbox()) {
             self.handle_store_error(&error);
         }
@@ -106,14 +118,12 @@ impl Engine {
         if self.commits.is_running() {
             return Ok(());
         }
-        let is_retry_due = self.check_timer(self.lifecycle.outbox_retry_at);
+        let is_retry_due = self.check_timer(self.submissions.get_retry_time());
         let can_sign = self.recovery.is_ready || self.can_pay_before_sync();
-        if !can_sign || !(std::mem::take(&mut self.lifecycle.is_outbox_stale) || is_retry_due) {
+        let Some(earlier_prerequisites) = can_sign.then(|| self.submissions.start_update(is_retry_due)).flatten()
+        else {
             return Ok(());
-        }
-        let earlier_prerequisites = std::mem::take(&mut self.lifecycle.prerequisites);
-        self.lifecycle.outbox_retry_at = None;
-        self.lifecycle.wait_reasons.clear();
+        };
         let assignment_count = self.outbox.get_assignment_count();
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
         // The ledger does not hold the head of an archived account.
@@ -122,31 +132,32 @@ impl Engine {
             self.carry_schedule = Default::default();
         }
         if self.ledger.is_dissolved() {
-            self.fail_unexecuted_submissions(Rejection::Dissolved)?;
+            self.edit_outbox(|editor| editor.fail_unexecuted_submissions(Rejection::Dissolved))?;
         } else if let Some(account) = archived_account {
             if self.is_closure_confirmed() {
-                self.end_submissions_of_closed_account()?;
+                self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
             } else if self.find_own_account_state().is_some() && !self.is_account_closed() && !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
         } else if self.queue_join() && (!self.is_account_closed() || self.is_closure_confirmed()) {
             if self.is_account_closed() {
-                self.end_submissions_of_closed_account()?;
+                self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
             }
             self.queue_resume();
             if self.recovery.is_fresh && self.creator.voter.is_none() {
                 self.queue_barrier();
             }
-            self.void_unknown_draws();
+            self.edit_outbox(|editor| editor.void_unknown_draws());
             self.revive_archived_forkers()?;
             self.assign_nonces()?;
-            self.void_withdrawn_requests(self.outbox.get_assignment_count() > assignment_count);
+            let has_new_entry = self.outbox.get_assignment_count() > assignment_count;
+            self.edit_outbox(|editor| editor.void_withdrawn_requests(has_new_entry));
             self.queue_departure();
         }
         if archived_account.is_none() && self.is_account_closed() && self.is_unfenced_backup() {
             self.queue_barrier();
         }
-        self.creator.is_rule_stale |= self.lifecycle.prerequisites != earlier_prerequisites;
+        self.creator.is_rule_stale |= *self.submissions.get_prerequisites() != earlier_prerequisites;
         if self.outbox.has_changes() {
             self.creator.is_rule_stale = true;
             self.commits.request_shared_sync(self.now);
@@ -154,33 +165,36 @@ impl Engine {
         Ok(())
     }
 
-    /// Stores that `entry` at `position` is the result of `client`.
-    pub(super) fn save_result(
-        &mut self,
-        client: ClientRequest,
-        position: Position,
-        entry: &EntryRecord,
-    ) -> StoreResult<SubmissionView> {
-        let (is_void, request) = (matches!(entry.operation, Operation::Void { .. }), client.request.clone());
-        let withdrawal = self.outbox.get_withdrawals().find_resolved(&client.id).filter(|_| is_void);
-        let withdrawn_at = withdrawal.map(|withdrawal| (withdrawal.unix_time_ms, withdrawal.log_length));
-        if let Some((unix_time_ms, log_length)) = withdrawn_at {
-            self.store.put_row(
-                &OUTCOMES,
-                &client.id.to_string(),
-                &Outcome::Voided { request, unix_time_ms, log_length },
-            );
-        } else if is_void || !matches!(request, Request::Transfer { .. }) {
-            self.store.put_row(&OUTCOMES, &client.id.to_string(), &Outcome::Final { request });
+    /// Returns the requests that have no result, for the store that replaces this one after a rejected join.
+    pub fn export_open_requests(&self) -> OpenRequests {
+        self.outbox.export_open_requests()
+    }
+
+    /// Durably takes over `requests` from the store that this new one replaces.
+    pub fn import_open_requests(&mut self, now: Instant, requests: OpenRequests) -> Result<()> {
+        self.begin_call(now);
+        self.outbox.import_open_requests(requests);
+        self.submissions.mark_stale();
+        self.sync_for_client(|_| ())
+    }
+
+    /// From now on, each withdrawal is also recorded in `failure_store`, and a repetition of one that this store does not
+    /// know is refused as `store_restored`. The withdrawals that the store already holds are added first.
+    pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
+        Ok(self.edit_outbox(|editor| editor.set_failure_store(failure_store))?)
+    }
+
+    fn prune_withdrawals(&mut self) {
+        if self.outbox.get_withdrawals().has_resolved() {
+            let unreported = BTreeSet::from_iter(self.reader().iter_withheld_results().map(|view| view.id.clone()));
+            self.outbox.prune_withdrawals(|id| unreported.contains(id));
         }
-        self.store.put_label(position, client.id.as_str())?;
-        // A repetition that gets its result at once was never pending.
-        let was_pending = !self.commits.is_submission_unsynced(&client.id) || position >= self.report.head.length;
-        if client.request.is_purchase() && entry.rejection.is_none() && was_pending {
-            self.outbox.refuse_second_attempts(&client.request);
+    }
+
+    pub(super) fn withdraw_requests_of_refused_join(&mut self, reason: Rejection) {
+        if let Err(error) = self.edit_outbox(|editor| editor.withdraw_requests_of_refused_join(reason)) {
+            self.handle_store_error(&error);
         }
-        let (failed_at_ms, failed_at_log_length) = withdrawn_at.unzip();
-        Ok(SubmissionView { failed_at_ms, failed_at_log_length, ..client.into_final_view(position, entry) })
     }
 
     /// Processes a final `record` that involves this account.
@@ -195,17 +209,200 @@ impl Engine {
             if self.outbox.iter_operations(entry.nonce).next() != Some(&entry.operation) {
                 self.late_sales.cancel_refunds(&mut self.store);
             }
-            let mut client = self.outbox.complete_entry(entry);
-            if client.is_none() {
-                client = self.record_unclaimed_entry(position, entry);
+            let client = self.outbox.complete_entry(entry);
+            let is_unclaimed = client.is_none();
+            resolved = self.edit_outbox(|editor| editor.resolve_entry(client, position, entry))?;
+            if is_unclaimed {
                 self.drop_superseded_request(entry)?;
             }
-            resolved = client.map(|client| self.save_result(client, position, entry)).transpose()?;
         }
-        self.lifecycle.is_outbox_stale = true;
+        self.submissions.mark_stale();
         let entry = self.reader().build_entry_view(position, &record, resolved.as_ref().map(|view| view.id.clone()))?;
         self.commits.stage_entry(self.now, entry);
         resolved.into_iter().for_each(|view| self.commits.stage_result(self.now, view));
         Ok(())
+    }
+
+    /// Records whether `ledger`, which is about to replace the present one, may have executed entries of this account
+    /// that are not in the outbox.
+    pub(super) fn detect_unknown_entries(&mut self, ledger: &Ledger) {
+        let Some(id) = ledger.find_account_id(&self.key) else { return };
+        let head = ledger.get_account(id).map(|account| ChainHead::from_account(Some(account)));
+        if !head.is_some_and(|head| head == self.get_chain_head() || self.outbox.leads_to_head(head)) {
+            self.local.unknown_entries_end = ledger.log().length();
+            if head.is_none() || head != self.find_renewed_head() {
+                self.signer.record_foreign_request(self.ledger.next_voter_id());
+            }
+        } else if let Some(head) = head {
+            self.record_skipped_entries(head.nonce);
+        }
+    }
+
+    /// From now on, a payment that exceeds the balance draws the difference from the tickets in `ticket_store`.
+    pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
+        self.ticket_store = Some(ticket_store);
+        self.return_ticket_value();
+    }
+
+    /// Continues a join, whose ticket the group refuses for good, with another ticket. Returns false if it refuses all.
+    pub(super) fn replace_join_ticket(&mut self) -> bool {
+        let admissions = (self.list_accepted_tickets().iter().filter(|held| !held.is_blocked))
+            .map(|held| Admission::from_ticket(self.ledger.group(), &self.key, &held.bearer))
+            .collect();
+        self.replace_join_admission(admissions)
+    }
+
+    /// Gives the tickets back what never left the device, and what the ledger shows to be unspent.
+    pub(super) fn return_ticket_value(&mut self) {
+        if self.ticket_store.is_some()
+            && with_context!(self, |context| self.returns.start_attempt(context))
+            && let Some(ticket_store) = self.ticket_store.clone()
+        {
+            let result = self.save_returns(&*ticket_store);
+            with_context!(self, |context| self.returns.finish_attempt(context, result));
+        }
+    }
+
+    fn save_returns(&mut self, ticket_store: &dyn TicketStore) -> Result<()> {
+        self.edit_outbox(|editor| {
+            editor.record_unlisted_draws(ticket_store).and_then(|()| editor.release_unsent_draws(ticket_store))
+        })?;
+        let Some(due) = DueReturn::find(self.node(), ticket_store)? else { return Ok(()) };
+        self.sync_own_event()?;
+        due.save(self.node(), ticket_store)
+    }
+
+    /// Like [`Self::submit_double_draw_proof`], for the issuer's order to refuse a ticket. Returns whether the ticket is
+    /// already blocked.
+    pub fn submit_revocation(&mut self, now: Instant, revocation: &TicketRevocation) -> Result<bool> {
+        if self.is_ticket_blocked(&revocation.key) {
+            return Ok(true);
+        }
+        self.begin_call(now);
+        self.check_can_submit()?;
+        self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
+        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));
+        Ok(false)
+    }
+
+    /// Has `proof` ordered, so that the group refuses its ticket. The proof is not stored: repeat
+    /// the call until [`Self::is_ticket_blocked`].
+    pub fn submit_double_draw_proof(&mut self, now: Instant, proof: &DoubleDrawProof) -> Result<()> {
+        self.begin_call(now);
+        self.check_can_submit()?;
+        self.ledger.check_double_draw_proof(proof).map_err(PrepareError::from)?;
+        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.submit_item(Item::BlockTicket(Box::new(proof.clone())));
+        Ok(())
+    }
+
+    /// Has a customer, which skips backfill, fetch the group's blocks of tickets and its newest archived accounts.
+    pub fn request_ticket_evidence(&mut self, now: Instant) {
+        self.begin_call(now);
+        self.catch_up.request_ticket_evidence(self.now);
+    }
+
+    fn assign_nonces(&mut self) -> StoreResult<()> {
+        let mut deferred = DeferredRequests::new(self.has_unknown_entries() && self.is_restoring_log());
+        for index in self.edit_outbox(|editor| editor.list_assignable_requests()) {
+            let gate =
+                self.purchases.get_gate(self.node(), self.get_quorum_signals(), index, self.ticket_store.is_some());
+            let mut attempt = self.edit_outbox(|editor| editor.start_attempt(index, gate, &mut deferred))?;
+            if let Attempt::NeedsTicketReturn(purchase) = attempt {
+                self.return_ticket_value();
+                attempt = self.edit_outbox(|editor| editor.sign_purchase(index, purchase, &mut deferred))?;
+            }
+            if let Attempt::NeedsBarrier(reason) = attempt {
+                let has_passed = self.check_submission_barrier(index);
+                self.edit_outbox(|editor| editor.reject_request(index, reason.filter(|_| has_passed), &mut deferred))?;
+            } else if matches!(attempt, Attempt::Stopped) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
+    /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
+    /// purchase that is not signed by then never is.
+    pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
+        if self.is_archive() {
+            return Ok(());
+        }
+        // A purchase that awaits its sync counts too, although clients do not see it yet.
+        let has_pending_purchase = self.outbox.iter_expiring().any(|(_, request, ..)| request.is_purchase())
+            || self.reader().iter_unreported_results().any(|view| view.request.is_purchase());
+        if !self.has_ended() && has_pending_purchase {
+            return Err(Error::PurchasePending(*self.ledger.group()));
+        }
+        let indices = self.outbox.list_unsigned_purchases();
+        indices.iter().for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
+        if indices.is_empty() || self.fault.is_some() {
+            return Ok(());
+        }
+        self.begin_call(now);
+        self.edit_outbox(|editor| {
+            indices.into_iter().try_for_each(|index| editor.withdraw_submission(index, Rejection::Superseded))
+        })?;
+        self.sync_for_client(|_| ())
+    }
+
+    /// Ends the requests that are not signed and have lapsed or were refused. Lets the other payments proceed once the
+    /// group is heard.
+    pub(super) fn expire_purchases(&mut self) -> StoreResult<()> {
+        let signals = build_quorum_signals!(self);
+        let can_expire = with_context!(self, |context| self.purchases.run_step(context, signals, &self.outbox));
+        self.prune_withdrawals();
+        if can_expire { self.edit_outbox(|editor| editor.end_refused_requests()) } else { Ok(()) }
+    }
+
+    pub(super) fn query_group_clock(&mut self) {
+        let (signals, delay) = (build_quorum_signals!(self), self.get_carrier_delay());
+        let held_items = self.items.iter_due_items();
+        with_context!(self, |context| self.purchases.send_query(context, signals, &self.outbox, held_items, delay));
+    }
+
+    pub(super) fn handle_clock_reply(&mut self, voter: MemberId, reply: ClockReply) {
+        self.purchases.handle_reply(self.now, voter, reply);
+        if self.outbox.get_request_count() > 0 {
+            self.submissions.mark_stale();
+        }
+    }
+
+    /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
+        let (clock, has_deadlines, next_event) =
+            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.create_barrier());
+        self.has_input |= self.clock_correction.set_clock(&mut self.wall_clock, clock, has_deadlines, next_event);
+    }
+
+    pub(super) fn announce_own_clock(&mut self) {
+        let (is_idle, next_event) = (self.is_idle_sole_voter(), self.create_barrier());
+        let barrier = with_context!(self, |context| self.clock_correction.announce_own_clock(
+            context,
+            &mut self.wall_clock,
+            is_idle,
+            next_event
+        ));
+        if let Some(barrier) = barrier {
+            self.check_barrier(barrier);
+        }
+    }
+
+    pub(super) fn exchange_pending_entries(&mut self) {
+        if self.pending_pool.needs_exchange(self.node(), &self.outbox) {
+            let inputs = ExchangeInputs {
+                outbox: &self.outbox,
+                consensus: &self.consensus,
+                link: &self.link,
+                medium: self.medium,
+                period: self.gossip.get_period(),
+                carrier_delay: self.get_carrier_delay(),
+                lacks_quorum: self.progress.is_stalled(self.now) && self.count_needed_voters(self.now) > 0,
+                is_store_writable: self.commits.get_error().is_none(),
+            };
+            with_context!(self, |context| self.pending_pool.exchange_entries(context, &inputs));
+        }
     }
 }

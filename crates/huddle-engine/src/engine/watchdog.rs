@@ -43,7 +43,9 @@ impl Engine {
         if was_overdue || self.count_needed_voters(self.now) == 0 {
             self.watchdog.is_overdue = true;
             self.watchdog.is_chain_broken = self.ledger.height() >= height + MAX_SKIPPED_BLOCK_COUNT;
-            self.lifecycle.is_outbox_stale |= !was_overdue;
+            if !was_overdue {
+                self.submissions.mark_stale();
+            }
         } else {
             self.watchdog.watched = Some((id, self.now, self.ledger.height()));
         }

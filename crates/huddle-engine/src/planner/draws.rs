@@ -12,7 +12,7 @@ use crate::{Error, HeldTicket, Request, Result};
 impl Planner<'_> {
     /// Returns the device's tickets that this group accepts.
     pub fn list_accepted_tickets(&self) -> Vec<HeldTicket> {
-        let tickets = self.ticket_store.iter().flat_map(|ticket_store| ticket_store.list_tickets());
+        let tickets = self.inputs.ticket_store.iter().flat_map(|ticket_store| ticket_store.list_tickets());
         tickets.filter(|held| self.node.ledger.genesis().accepts_ticket(&held.bearer.ticket)).collect()
     }
 
@@ -201,23 +201,14 @@ impl Planner<'_> {
 
     /// Returns whether value is about to return to the tickets.
     pub fn is_return_pending(&self) -> bool {
-        self.is_return_delayed || self.is_void_pending()
-    }
-
-    /// Returns whether `request` must wait for the result of an earlier purchase.
-    pub fn is_second_attempt(&self, request: &Request) -> bool {
-        request.is_purchase() && self.has_signed_purchase()
-    }
-
-    fn has_signed_purchase(&self) -> bool {
-        self.outbox.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
+        self.inputs.is_return_delayed || self.is_void_pending()
     }
 
     /// Returns whether `request`, a payment of `amount`, must wait for the pending entries that its draws depend on.
     /// Transfers do not wait for each other: at one per ordering delay, a steady load would queue until it lapses.
     pub fn must_await_pending_entries(&self, request: &Request, amount: Amount) -> bool {
         self.are_draws_undetermined(amount)
-            && (request.is_purchase() || self.has_signed_purchase() || self.has_invalid_pending_draw())
+            && (request.is_purchase() || self.outbox.has_signed_purchase() || self.has_invalid_pending_draw())
     }
 
     /// Returns whether the new `request` would supersede a purchase that is not signed.
@@ -229,7 +220,7 @@ impl Planner<'_> {
     /// that would supersede another must be covered even if the pending entries apply.
     pub fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())
-            && !self.is_second_attempt(request)
+            && !self.outbox.is_second_attempt(request)
             && !self.is_return_pending()
             && (self.would_supersede_purchase(request) || !self.must_await_pending_entries(request, transfer.amount))
         {
@@ -241,7 +232,7 @@ impl Planner<'_> {
     /// Returns whether the last pending draw on `ticket` is in a purchase that may lapse before it is ordered, and
     /// before `deadline_s`.
     pub fn is_last_draw_expiring(&self, ticket: &Ticket, deadline_s: u32) -> bool {
-        let clock_s = self.clock_s.unwrap_or(self.node.ledger.get_block_clock_s());
+        let clock_s = self.inputs.clock_s.unwrap_or(self.node.ledger.get_block_clock_s());
         let mut pending = self.outbox.iter_operations(self.node.get_final_nonce());
         let last = pending.rfind(|operation| operation.get_draws().iter().any(|draw| draw.ticket == *ticket));
         let Some(Operation::Purchase(last)) = last else { return false };

@@ -5,12 +5,7 @@
 //! The exception is an id that starts with the log's Merkle root over the unseen entries: that root depends on their
 //! tags, and so on their ids, which therefore cannot contain it.
 
-use huddle_store::Result as StoreResult;
-use huddle_types::{EntryRecord, LogRecord, Position};
-
 use super::Planner;
-use crate::outbox::ClientRequest;
-use crate::tables::UNCLAIMED_ENTRIES;
 use crate::{Request, SubmissionId};
 
 impl Planner<'_> {
@@ -38,36 +33,6 @@ impl Planner<'_> {
             && (self.node.compute_new_id_prefix().is_none_or(|prefix| !id.as_str().starts_with(&prefix))
                 || matches!(request, Request::Purchase { .. } | Request::Refund { .. })
                 || self.needs_draw(self.estimate_debit(request)))
-    }
-
-    /// Returns the entry that executed `client` under a lost store.
-    pub fn find_unclaimed_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
-        Ok(self.find_tagged_entry(client)?.filter(|(_, entry)| self.has_same_accounts(client, entry)))
-    }
-
-    /// Returns whether a lost store executed the id of `client` with other accounts in an otherwise equal request.
-    pub fn has_lost_id_conflict(&self, client: &ClientRequest) -> StoreResult<bool> {
-        Ok(self.find_tagged_entry(client)?.is_some_and(|(_, entry)| !self.has_same_accounts(client, &entry)))
-    }
-
-    pub fn has_same_accounts(&self, client: &ClientRequest, entry: &EntryRecord) -> bool {
-        // An archive's tags cover the accounts.
-        self.node.is_archive() || client.has_accounts_of(&entry.operation, entry.account, self.node.ledger)
-    }
-
-    /// Returns the entry of a lost store that has the tag of `client`.
-    pub fn find_tagged_entry(&self, client: &ClientRequest) -> StoreResult<Option<(Position, EntryRecord)>> {
-        let tags =
-            if self.node.is_archive() { client.compute_archive_tags().to_vec() } else { vec![client.compute_tag()] };
-        let mut positions =
-            tags.iter().filter_map(|tag| self.node.store.get_row(&UNCLAIMED_ENTRIES, &tag.0).transpose());
-        let Some(position) = positions.next().transpose()? else { return Ok(None) };
-        let record = self.node.store.get_record(position)?;
-        let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
-        let is_collision = self.node.restate_request(&entry.operation)?.is_some_and(|request| {
-            request.erase_accounts() != client.request.clone().into_plain_form().erase_accounts()
-        });
-        Ok((!is_collision).then(|| (position, entry.clone())))
     }
 
     /// Returns whether the account may have entries that this node has yet to fetch.

@@ -7,6 +7,7 @@ use huddle_types::{
 };
 
 use super::{Planner, Unprepared};
+use crate::outbox::SubmissionIndex;
 use crate::{Error, Participant, Request, Result};
 
 impl Planner<'_> {
@@ -120,5 +121,13 @@ impl Planner<'_> {
         let (own, takings) = (self.node.get_own_id(), self.node.ledger.genesis().get_takings_account());
         position >= self.node.store.get_history_length()
             || self.node.ledger.is_host(own) && takings.is_some_and(|id| id != own)
+    }
+
+    /// Returns whether a refund precedes submission `index`. Its proof can expire, and it then needs another nonce.
+    pub fn has_pending_refund_before(&self, index: SubmissionIndex) -> bool {
+        let earlier = self.outbox.list_indices().into_iter().take_while(|&earlier| earlier < index);
+        earlier
+            .filter_map(|earlier| self.outbox.get_request(earlier))
+            .any(|client| matches!(client.request, Request::Refund { .. }))
     }
 }

@@ -71,11 +71,9 @@ fn parse_guests(guests: &[Guest]) -> Result<Vec<(Name, u32)>> {
     guests.iter().map(parse_guest).collect::<Result<_, _>>().map_err(Error::for_parameter("guests"))
 }
 
-/// Plans each operation to follow the entries in `outbox`.
+/// What the planner needs from outside the replica and the outbox.
 #[derive(Clone, Copy)]
-pub(crate) struct Planner<'a> {
-    pub node: NodeView<'a>,
-    pub outbox: &'a Outbox,
+pub(crate) struct PlannerInputs<'a> {
     /// Knows the accounts of the pinned roster before the node has a ledger.
     pub catch_up: &'a CatchUp,
     pub ticket_store: Option<&'a dyn TicketStore>,
@@ -85,7 +83,15 @@ pub(crate) struct Planner<'a> {
     pub is_return_delayed: bool,
 }
 
-impl Planner<'_> {
+/// Plans each operation to follow the entries in `outbox`.
+#[derive(Clone, Copy)]
+pub(crate) struct Planner<'a> {
+    pub node: NodeView<'a>,
+    pub outbox: &'a Outbox,
+    pub inputs: PlannerInputs<'a>,
+}
+
+impl<'a> Planner<'a> {
     /// Returns what `request`, which has no nonce yet, takes from the account's balance if it is applied.
     pub fn estimate_debit(&self, request: &Request) -> Amount {
         match *request {
@@ -258,7 +264,7 @@ impl Planner<'_> {
 
     fn resolve_account(&self, key: &PublicKey) -> Result<AccountId, Unprepared> {
         if !self.node.has_ledger()
-            && let Some(id) = self.catch_up.find_trusted_account(key)
+            && let Some(id) = self.inputs.catch_up.find_trusted_account(key)
         {
             return Ok(id);
         }
@@ -277,4 +283,17 @@ impl Planner<'_> {
         let result = self.prepare_operation(request).and_then(|operation| self.check_ticket_funds(request, &operation));
         if let Err(Unprepared::Invalid(error)) = result { Some(error) } else { None }
     }
+
+    pub fn has_pending_leave(&self) -> bool {
+        self.find_pending_membership_operation() == Some(&Operation::Leave)
+    }
+
+    /// Returns the last membership operation that is not executed yet.
+    pub fn find_pending_membership_operation(&self) -> Option<&'a Operation> {
+        self.outbox.iter_operations(self.node.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
+    }
+}
+
+fn is_membership_operation(operation: &Operation) -> bool {
+    matches!(operation, Operation::Join(_) | Operation::Resume { .. } | Operation::Suspend | Operation::Leave)
 }

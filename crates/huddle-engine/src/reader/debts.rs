@@ -60,7 +60,7 @@ impl GroupReader<'_> {
             let tag = client.compute_tag();
             // Another store of this key may have signed or executed the request.
             let may_be_counted = self.planner.depends_on_unknown_entries(&client.id, &client.request)
-                || self.planner.find_tagged_entry(client)?.is_some()
+                || client.find_tagged_entry(self.node)?.is_some()
                 || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag));
             if !may_be_counted
                 && self.outbox.find_refusal(index, self.node.get_wall_time_ms()).is_none()

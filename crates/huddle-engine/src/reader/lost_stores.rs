@@ -55,7 +55,7 @@ impl GroupReader<'_> {
     pub fn has_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
         match self.get_submission(&id) {
             Err(Error::UnknownSubmission(_)) => {
-                Ok(self.planner.find_tagged_entry(&ClientRequest { id, request })?.is_some())
+                Ok(ClientRequest { id, request }.find_tagged_entry(self.node)?.is_some())
             }
             result => result.map(|_| true),
         }

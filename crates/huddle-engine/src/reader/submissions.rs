@@ -33,7 +33,7 @@ impl GroupReader<'_> {
             && self.planner.can_judge_request(id, request)
             && self.node.check_can_submit().and_then(|()| self.planner.validate_request(request)).is_ok()
             && self.find_unreported_purchase(request).is_none()
-            && matches!((self.find_submission(id), self.planner.find_tagged_entry(&client)), (Ok(None), Ok(None)));
+            && matches!((self.find_submission(id), client.find_tagged_entry(self.node)), (Ok(None), Ok(None)));
         if is_refused { Err(error) } else { Ok(()) }
     }
 
@@ -122,7 +122,7 @@ impl GroupReader<'_> {
         };
         // Releases before 0.5 recorded failures without the whole history, so the log prevails.
         let build_failed_view = |client: ClientRequest, reason: String, failed_at_ms, log_length| {
-            Ok(Some(match self.planner.find_unclaimed_entry(&client)? {
+            Ok(Some(match client.find_unclaimed_entry(self.node)? {
                 Some((position, entry)) => to_final_view(client, position, &entry),
                 None if self.commits.is_failure_unsynced(id) => to_unreported_view(client),
                 None => SubmissionView {

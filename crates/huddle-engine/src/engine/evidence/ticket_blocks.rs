@@ -110,7 +110,7 @@ impl Engine {
             self.evidence.ticket_blocks = TicketBlocks::default();
             return false;
         }
-        self.lifecycle.outbox_retry_at = self.lifecycle.outbox_retry_at.into_iter().chain([deadline]).min();
+        self.submissions.schedule_retry(deadline);
         true
     }
 }

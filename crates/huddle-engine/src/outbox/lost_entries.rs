@@ -1,0 +1,38 @@
+//! Finds the entry with which a lost store executed a request, by the request's tag.
+
+use huddle_store::Result as StoreResult;
+use huddle_types::{EntryRecord, LogRecord, Position};
+
+use super::ClientRequest;
+use crate::node_view::NodeView;
+use crate::tables::UNCLAIMED_ENTRIES;
+
+impl ClientRequest {
+    /// Returns the entry that executed this request under a lost store.
+    pub fn find_unclaimed_entry(&self, node: NodeView) -> StoreResult<Option<(Position, EntryRecord)>> {
+        Ok(self.find_tagged_entry(node)?.filter(|(_, entry)| self.has_same_accounts(node, entry)))
+    }
+
+    /// Returns whether a lost store executed the id of this request with other accounts in an otherwise equal request.
+    pub fn has_lost_id_conflict(&self, node: NodeView) -> StoreResult<bool> {
+        Ok(self.find_tagged_entry(node)?.is_some_and(|(_, entry)| !self.has_same_accounts(node, &entry)))
+    }
+
+    pub fn has_same_accounts(&self, node: NodeView, entry: &EntryRecord) -> bool {
+        // An archive's tags cover the accounts.
+        node.is_archive() || self.has_accounts_of(&entry.operation, entry.account, node.ledger)
+    }
+
+    /// Returns the entry of a lost store that has the tag of this request.
+    pub fn find_tagged_entry(&self, node: NodeView) -> StoreResult<Option<(Position, EntryRecord)>> {
+        let tags = if node.is_archive() { self.compute_archive_tags().to_vec() } else { vec![self.compute_tag()] };
+        let mut positions = tags.iter().filter_map(|tag| node.store.get_row(&UNCLAIMED_ENTRIES, &tag.0).transpose());
+        let Some(position) = positions.next().transpose()? else { return Ok(None) };
+        let record = node.store.get_record(position)?;
+        let Some(entry) = record.as_ref().and_then(LogRecord::as_entry) else { return Ok(None) };
+        let is_collision = node
+            .restate_request(&entry.operation)?
+            .is_some_and(|request| request.erase_accounts() != self.request.clone().into_plain_form().erase_accounts());
+        Ok((!is_collision).then(|| (position, entry.clone())))
+    }
+}
