@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
 use huddle_store::{Result as StoreResult, Store};
-use huddle_types::{Account, AccountId, Instant, Item, Position, PublicKey, SecretKey, Verifier};
+use huddle_types::{Account, AccountId, EventRef, Instant, Item, Operation, Position, PublicKey, SecretKey, Verifier};
 use rand::rngs::ChaCha20Rng;
 
 use crate::clock::WallClock;
@@ -45,6 +45,14 @@ pub(crate) enum Effect {
     IrreversibleRequest,
     /// An input of the assignment of nonces has changed.
     OutboxStale,
+    /// The signer has changed which voter ids this store may use.
+    VoterIdsChanged,
+    /// This run has created this entry with a random salt, so its ordering shows that the ledger is fresh.
+    SaltedEntry(Operation),
+    /// Gossip must pull this event.
+    PullEvent(EventRef),
+    /// An input of the rule for creating an event has changed.
+    CreationRuleStale,
     /// The engine must run again at once.
     AnotherStep,
 }

@@ -27,6 +27,7 @@ mod planner;
 mod presence;
 mod purchase_clock;
 mod reader;
+mod renewal;
 mod report;
 mod request;
 mod signer;

@@ -6,7 +6,7 @@ use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger, MAX_CLOCK_LEAD_S, get_refunded_to
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
     Account, AccountId, Amount, Instant, LogRecord, Nonce, Operation, Position, PublicKey, Purpose, SecretKey,
-    Sequence, TimestampMs, TopUp, Verifier, VoterId,
+    Sequence, TimestampMs, TopUp, Verifier, Voter, VoterId,
 };
 
 use crate::clock::WallClock;
@@ -89,6 +89,17 @@ impl<'a> NodeView<'a> {
             self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
                 - i64::from(self.ledger.get_block_clock_s()),
         )
+    }
+
+    /// Returns whether the roster and its pending additions hold no key but the own one.
+    pub fn is_only_renewal_voter(&self) -> bool {
+        self.has_ledger() && find_sole_voter(self.ledger).is_some_and(|voter| voter.key == self.key)
+    }
+
+    /// Returns whether the account has a voter id or is about to get one.
+    pub fn has_voter_claim(&self) -> bool {
+        let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
+        membership.is_some_and(|membership| membership.voter.is_some() || membership.is_resuming)
     }
 
     pub fn get_vendor_key(&self) -> Option<PublicKey> {
@@ -254,4 +265,9 @@ impl<'a> NodeView<'a> {
             _ => None,
         })
     }
+}
+
+/// Returns the roster's voter, if the roster and its pending additions hold only one key.
+pub(crate) fn find_sole_voter(ledger: &Ledger) -> Option<&Voter> {
+    ledger.roster().voters.first().filter(|first| ledger.iter_renewal_voters().all(|voter| voter.key == first.key))
 }

@@ -140,6 +140,10 @@ impl Engine {
                 Effect::Failure(view) => self.commits.stage_failure(self.now, *view),
                 Effect::IrreversibleRequest => self.signer.record_purchase(),
                 Effect::OutboxStale => self.submissions.mark_stale(),
+                Effect::VoterIdsChanged => self.apply_roster(),
+                Effect::SaltedEntry(operation) => self.recovery.proof.record_salted_entry(operation),
+                Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
+                Effect::CreationRuleStale => self.creator.is_rule_stale = true,
                 Effect::AnotherStep => self.has_input = true,
             }
         }

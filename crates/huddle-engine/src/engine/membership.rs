@@ -349,7 +349,7 @@ impl Engine {
         if self.is_customer() || self.is_nonvoting_staff() || self.is_replaced_device() || !self.has_ledger() {
             return self.queue_barrier();
         }
-        if self.should_defer_resume() {
+        if self.is_idle_sole_voter() {
             return;
         }
         self.queue_return_barrier();

@@ -27,6 +27,7 @@ use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
 use crate::purchase_clock::{PurchaseClock, handle_clock_query};
+use crate::renewal::VoterRenewal;
 use crate::report::Report;
 use crate::signer::Signer;
 use crate::submissions::Submissions;
@@ -56,7 +57,6 @@ mod ordering;
 mod pause;
 mod queries;
 mod recovery;
-mod renewal;
 mod replacement_ping;
 mod replication;
 mod signing;
@@ -125,7 +125,7 @@ pub struct Engine {
     submissions: Submissions,
     recovery: recovery::Recovery,
     returns: TicketReturns,
-    renewal: renewal::RenewalState,
+    renewal: VoterRenewal,
     replacement_ping: replacement_ping::ReplacementPing,
     report: Report,
     watchdog: watchdog::Watchdog,
@@ -344,7 +344,7 @@ impl Engine {
     fn send_due_frames(&mut self) {
         self.send_customer_frames();
         self.query_group_clock();
-        if !self.is_renewing() && !self.dormancy.is_dormant() {
+        if !self.renewal.is_blocking(self.ledger.height()) && !self.dormancy.is_dormant() {
             self.request_carrier();
         }
         self.send_announcement();
@@ -488,7 +488,13 @@ impl Engine {
             Ok(Message::CarryWithPrerequisites(request, signed)) => {
                 self.handle_carry_request(request, Some(&signed))?
             }
-            Ok(Message::Renewal(announcement)) => self.handle_announcement(*announcement),
+            Ok(Message::Renewal(announcement)) => with_context!(self, |context| self.renewal.handle_announcement(
+                context,
+                &self.signer,
+                &self.consensus,
+                *announcement,
+                self.link.is_broadcast()
+            )),
             Ok(Message::Ping(voter)) => {
                 self.handle_ping(sender, voter);
                 self.relay_ping(sender, voter);
@@ -502,7 +508,12 @@ impl Engine {
                 with_context!(self, |context| self.chain_wait.handle_missing_chain(context, &signed))
             }
             Ok(Message::Replication(message)) => self.handle_replication_message(sender, message),
-            Ok(Message::LostStore(signature)) => self.handle_loss_report(sender, &signature),
+            Ok(Message::LostStore(signature)) => with_context!(self, |context| self.renewal.handle_loss_report(
+                context,
+                &self.gossip,
+                sender,
+                &signature
+            )),
             Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
                 self.handle_attestation_query(sender, salt, &replied_voters)

@@ -19,6 +19,7 @@ use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
 use crate::report::Report;
 use crate::signer::Signer;
+use crate::signer::counter::restore_unmatched_signer;
 use crate::statements::load_ledger;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
 use crate::till::Till;
@@ -110,7 +111,7 @@ impl Engine {
     /// unless it [is an archive](Self::is_archive).
     pub fn open(config: Config, mut store: Store, now: Instant) -> Result<Self> {
         if store.get_identity().is_some_and(|(genesis, _)| genesis.is_v5()) {
-            super::signing::restore_unmatched_signer(&mut store)?;
+            restore_unmatched_signer(&mut store)?;
         }
         Self::start_on_store(config, store, now, false)
     }

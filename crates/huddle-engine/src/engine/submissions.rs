@@ -230,7 +230,7 @@ impl Engine {
         let head = ledger.get_account(id).map(|account| ChainHead::from_account(Some(account)));
         if !head.is_some_and(|head| head == self.get_chain_head() || self.outbox.leads_to_head(head)) {
             self.local.unknown_entries_end = ledger.log().length();
-            if head.is_none() || head != self.find_renewed_head() {
+            if head.is_none() || head != self.renewal.find_renewed_head(self.node(), &self.signer) {
                 self.signer.record_foreign_request(self.ledger.next_voter_id());
             }
         } else if let Some(head) = head {

@@ -9,17 +9,21 @@
 //! The counter also records which id the device holds, and the one cut of a renewal that it has vouched for under that id.
 //! Both outlast the store. So each id has one [`Claim`] to vouch, whichever copies of the store exist.
 
-#[cfg(test)]
-mod model_check;
-pub(crate) mod negotiation;
-#[cfg(test)]
-mod negotiation_check;
+pub(crate) mod counter;
 
 use huddle_ledger::Cut;
 use huddle_types::{GroupId, Hash, Operation, PublicKey, VoterId};
 use serde::{Deserialize, Serialize};
 
-use self::negotiation::{Agreement, Ballot, compute_rank};
+use self::negotiation::compute_rank;
+use crate::message::{Agreement, Ballot};
+
+#[cfg(test)]
+mod model_check;
+pub(crate) mod negotiation;
+#[cfg(test)]
+mod negotiation_check;
+mod order;
 
 /// Identifies the store's content between two changes that a rollback must not hide.
 pub(crate) type Generation = u64;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use huddle_ledger::{Cut, Renewal};
 use huddle_types::{GroupId, Hash, PublicKey, SecretKey, Signature, Verifier};
 
-use crate::signer::negotiation::VoterState;
+use crate::message::VoterState;
 
 pub(super) struct Plan {
     pub cut: Cut,

@@ -6,7 +6,8 @@ use huddle_ledger::{Ledger, RenewalError};
 use huddle_types::PublicKey;
 
 use crate::StoreNotice;
-use crate::signer::negotiation::{LocalView, Need, Negotiation, UserConfirmation, VoterState};
+use crate::message::{UserConfirmation, VoterState};
+use crate::signer::negotiation::{LocalView, Need, Negotiation};
 
 const REMEDY: &str = "Unless members with a later roster come into range, or an only voter restarts with its original \
                       state directory, export a statement and open a new group.";

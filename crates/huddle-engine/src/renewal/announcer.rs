@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use super::plan::Plan;
-use crate::signer::Claim;
-use crate::signer::negotiation::{Announcement, Negotiation, Stage, VoterState};
+use crate::message::{Announcement, Claim, Stage, VoterState};
+use crate::signer::negotiation::Negotiation;
 
 /// An unchanged state is repeated after a third of its age, up to this interval. That leaves airtime for missing events.
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_millis(1200);

@@ -8,6 +8,7 @@ use huddle_ledger::Ledger;
 use huddle_types::{GroupId, Hash, Instant, PeerId, PublicKey, SecretKey, Signature, Verifier, Voter};
 
 use crate::message::Message;
+use crate::node_view::find_sole_voter;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(6);
 /// How long a report applies. It spans several reports.
@@ -29,11 +30,6 @@ pub(super) struct LossReports {
 
 fn hash_report(group: &GroupId) -> Hash {
     Hash::compute("huddle/lost-store", group)
-}
-
-/// Returns the roster's voter, if the roster and its pending additions hold only one key.
-pub(super) fn find_sole_voter(ledger: &Ledger) -> Option<&Voter> {
-    ledger.roster().voters.first().filter(|first| ledger.iter_renewal_voters().all(|voter| voter.key == first.key))
 }
 
 impl LossReports {
