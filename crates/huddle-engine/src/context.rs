@@ -18,7 +18,6 @@ use crate::tables::LocalState;
 use crate::{Fault, SubmissionView};
 
 /// An output of a component.
-#[allow(dead_code, reason = "some variants are for components that are not extracted yet")]
 pub(crate) enum Effect {
     Message(Recipient, Message),
     /// The group must order this item.
@@ -32,8 +31,6 @@ pub(crate) enum Effect {
     Counter(&'static str),
     /// The store must commit before anything else is sent.
     UrgentSync,
-    /// The store must commit now, or with the next own event if that is imminent.
-    SharedSync,
     /// The store must commit soon.
     DelayedSync,
     StatusChanged,

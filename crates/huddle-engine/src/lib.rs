@@ -3,6 +3,7 @@
 //! [`Engine`] has no sockets, threads, clock or ambient randomness. The daemon, the mobile bindings
 //! and the simulator drive it through the same calls.
 
+mod arrivals;
 #[cfg(feature = "uniffi")]
 pub mod bindings;
 mod carry;
@@ -13,14 +14,19 @@ mod commit_pipeline;
 mod config;
 mod context;
 mod debts;
+mod dormancy;
 mod engine;
 mod error;
+mod event_intake;
 mod failure_store;
 mod freshness;
+mod handover;
 mod late_sales;
 mod log_replication;
 pub mod message;
+mod missed_records;
 mod node_view;
+mod order_state;
 mod outbox;
 mod pending_pool;
 mod planner;
@@ -35,6 +41,7 @@ mod silence;
 mod stall_clock;
 mod statements;
 mod submissions;
+mod sync_trigger;
 mod tables;
 mod ticket_returns;
 mod ticket_store;

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use huddle_types::{Instant, VoterId};
 
+/// Up to this roster size, a node that leaves may be the last holder of events or records.
+pub(crate) const MAX_SMALL_VOTER_COUNT: usize = 9;
 /// Ordering counts as stalled once work has waited this long without progress.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// While ordering makes progress, a voter is missing once it has been silent for this long.

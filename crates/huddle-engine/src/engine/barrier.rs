@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use huddle_types::{EventId, Height, Instant, Item, Sequence};
+use huddle_types::{EventId, Height, Instant, Item, Operation, Sequence};
+use rand::RngExt;
 
 use super::Engine;
 use crate::outbox::SubmissionIndex;
@@ -194,5 +195,30 @@ impl Engine {
             self.submit_item(Item::RequestCheckpoint);
         }
         is_ordered
+    }
+
+    /// Returns whether this node is a current customer with nothing pending.
+    pub(super) fn is_idle_customer(&self) -> bool {
+        self.recovery.is_fresh
+            && !self.needs_freshness_proof()
+            && !self.local.is_leaving
+            && self.is_customer()
+            && self.outbox.list_indices().is_empty()
+    }
+
+    /// Queues the entry whose ordering shows a node without a vote that its log is current, unless it knows that or one is pending.
+    pub(super) fn queue_barrier(&mut self) {
+        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
+        let is_pending = pending.any(|operation| matches!(operation, Operation::Barrier { .. } | Operation::Leave));
+        drop(pending);
+        if self.needs_freshness_proof() && !is_pending && !self.is_closure_confirmed() {
+            let barrier = Operation::Barrier { salt: self.rng.random() };
+            if self.recovery.is_fresh {
+                self.recovery.proof.record_salted_entry(barrier.clone());
+            } else {
+                self.register_salted_entry(&barrier);
+            }
+            self.queue_operation(barrier);
+        }
     }
 }

@@ -45,7 +45,7 @@ impl Engine {
             }
             return self.schedule_beacon_reply();
         }
-        let beacons = &mut self.contact.beacons;
+        let beacons = &mut self.beacons;
         if beacon > own_beacon {
             beacons.claim = Some((beacon, self.now + CLAIM_TIMEOUT));
         }
@@ -63,8 +63,8 @@ impl Engine {
 
     /// Sends a beacon soon, unless gossip does its job. A neighbor that is ahead answers it.
     pub(super) fn schedule_beacon_reply(&mut self) {
-        if self.contact.beacons.reply_at.is_none() && self.is_gossip_silent() {
-            self.contact.beacons.reply_at = Some(self.now + self.rng.random_range(REPLY_DELAY));
+        if self.beacons.reply_at.is_none() && self.is_gossip_silent() {
+            self.beacons.reply_at = Some(self.now + self.rng.random_range(REPLY_DELAY));
         }
     }
 
@@ -82,7 +82,7 @@ impl Engine {
 
     fn schedule_relayed_beacon(&mut self) {
         if self.link.is_broadcast() {
-            let beacons = &mut self.contact.beacons;
+            let beacons = &mut self.beacons;
             beacons.reply_at.get_or_insert_with(|| self.now + self.rng.random_range(REPLY_DELAY));
             beacons.is_reply_relayed = true;
         }
@@ -90,7 +90,7 @@ impl Engine {
 
     /// Returns whether a recent beacon has claimed entries that this node lacks.
     pub(super) fn is_behind_beacon(&self) -> bool {
-        self.contact.beacons.claim.is_some_and(|(beacon, expiry)| self.now < expiry && beacon > self.build_beacon())
+        self.beacons.claim.is_some_and(|(beacon, expiry)| self.now < expiry && beacon > self.build_beacon())
     }
 
     /// Returns whether no voter in range tells returning members what the group has ordered.
@@ -121,18 +121,18 @@ impl Engine {
 
     pub(super) fn send_due_beacon(&mut self) {
         if !self.should_send_periodic_beacons() {
-            self.contact.beacons.periodic_at = None;
-        } else if self.contact.beacons.periodic_at.is_none_or(|time| time <= self.now) {
-            let beacons = &mut self.contact.beacons;
+            self.beacons.periodic_at = None;
+        } else if self.beacons.periodic_at.is_none_or(|time| time <= self.now) {
+            let beacons = &mut self.beacons;
             let due_at = beacons.periodic_at.replace(self.now + self.rng.random_range(BEACON_INTERVAL));
             beacons.reply_at = due_at.or(beacons.reply_at);
         }
-        self.set_deadline(self.contact.beacons.periodic_at);
-        if self.check_timer(self.contact.beacons.reply_at) {
-            self.contact.beacons.reply_at = None;
+        self.set_deadline(self.beacons.periodic_at);
+        if self.check_timer(self.beacons.reply_at) {
+            self.beacons.reply_at = None;
             self.increment_counter("sent_beacons");
             let message = Message::Beacon(self.build_beacon());
-            if std::mem::take(&mut self.contact.beacons.is_reply_relayed) {
+            if std::mem::take(&mut self.beacons.is_reply_relayed) {
                 self.send_message(Recipient::All, &message);
             } else if self.call_hook(|hook, _| hook.filter_message(&message)).unwrap_or(true) {
                 self.link.send_message_to_all_links(self.now, &codec::encode(&message)).expect("a beacon is short");

@@ -1,56 +1,45 @@
-//! Decides when to sync, and applies what catch-up fetches.
-//!
-//! There is one trigger: the node waits for a block, and none has come for [`MIN_BLOCK_TIMEOUT`] and
-//! [`BLOCK_TIMEOUT_PERIODS`]. After a start, a sleep or a pause it does not wait for that timeout.
+//! Runs catch-up and the replication of the log, and applies what they fetch.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use huddle_catchup::wire::Subject;
 use huddle_catchup::{CatchUp, Context, Output};
 use huddle_ledger::Ledger;
-use huddle_link::Recipient;
-use huddle_store::{CertifiedState, Direction, Result as StoreResult};
-use huddle_types::{Instant, Item, PeerId, Position, codec};
+use huddle_link::{Recipient, Sender};
+use huddle_store::{CertifiedState, Result as StoreResult};
+use huddle_types::{Instant, Item, PeerId, codec};
+use rand::rngs::ChaCha20Rng;
 
 use super::Engine;
-use super::beacon::Beacons;
-use crate::message::Message;
+use super::attestation::RequestOrigin;
+use crate::handover::{Leaver, confirm_late_handover, save_leave_time};
+use crate::log_replication::LogReplication;
+use crate::message::{Message, ReplicationMessage};
+use crate::missed_records::{find_fetched_missed_range, read_missed_batch};
+use crate::node_view::NodeView;
+use crate::signer::negotiation::Need;
+use crate::sync_trigger::reserve_next_turn;
+use crate::{Phase, log_replication};
 
-const MIN_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const BLOCK_TIMEOUT_PERIODS: u32 = 4;
-const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
-/// About how long a symbol waits on a busy channel. It is at most a sixth of the period.
-const MAX_TURN_GUARD_TIME: Duration = Duration::from_millis(50);
-/// Turns yield to the stream of at least this many returners, and of one per this many voters.
-const MIN_RETURNER_COUNT: usize = 8;
-const YIELDING_TURN_INTERVAL: Duration = Duration::from_secs(2);
-const MISSED_RECORD_BATCH: usize = 1024;
-
-#[derive(Default)]
-pub(super) struct Contact {
-    /// When the engine last ran, if a pause since then would make the ledger stale.
-    pub heartbeat_at: Option<Instant>,
-    pub beacons: Beacons,
-    /// Datagrams before this time waited in the socket while the process was stopped.
-    pub stale_until: Instant,
-    /// Until this time, a sync that follows an absence presumes that the node is far behind.
-    returning_until: Instant,
-    /// Since when the node has waited without a block.
-    waiting_since: Option<Instant>,
-    far_behind_since: Option<Instant>,
-    last_block_at: Instant,
-    pub last_turn_at: Instant,
-    pub is_yielding: bool,
-    is_stalled: bool,
-    is_behind: bool,
-    was_returning: bool,
-}
-
-impl Contact {
-    pub fn record_block(&mut self, now: Instant) {
-        (self.last_block_at, self.waiting_since, self.is_stalled) = (now, None, false);
-    }
+/// Builds the [`log_replication::Context`]. Unlike a method, it borrows only the fields that it names.
+macro_rules! build_replication_context {
+    ($engine:ident) => {
+        log_replication::Context {
+            is_customer: $engine.is_customer(),
+            is_account_closed: $engine.is_account_closed(),
+            now: $engine.now,
+            ledger: &$engine.ledger,
+            store: &$engine.store,
+            secret_key: &$engine.secret_key,
+            verifier: &*$engine.verifier,
+            account: $engine.order.own_account,
+            is_leaving: $engine.local.is_leaving,
+            is_restored: $engine.signer.is_restored,
+            unknown_entries_end: $engine.local.unknown_entries_end,
+            reported_length: $engine.report.head.length,
+            failed_backfill_count: $engine.catch_up.get_statistics().failed_backfill_count,
+        }
+    };
 }
 
 impl Engine {
@@ -61,8 +50,8 @@ impl Engine {
         let mut context = Context {
             now: self.now,
             round_trip: group_round_trip.max(self.catch_up.get_round_trip()),
-            is_stalled: self.contact.is_stalled,
-            is_behind: self.contact.is_behind,
+            is_stalled: self.sync_trigger.is_stalled(),
+            is_behind: self.sync_trigger.is_behind(),
             keeps_whole_log: !self.is_customer(),
             is_backfill_proxy: self.replication.is_backfill_proxy(self.now),
             is_restoring_log: self.is_restoring_log(),
@@ -78,29 +67,7 @@ impl Engine {
     pub(super) fn start_catch_up(&mut self) {
         self.catch_up.stop();
         self.catch_up.start(self.now);
-        self.contact.returning_until = self.now + MIN_BLOCK_TIMEOUT;
-    }
-
-    /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
-    pub(super) fn skip_buffered_datagrams(&mut self) {
-        self.contact.stale_until = self.now + SOCKET_DRAIN_TIME;
-    }
-
-    /// Returns whether this node is probably far behind. It then takes no turn and requests no single event, which
-    /// would only take airtime from its sync.
-    pub(super) fn is_returning(&self) -> bool {
-        self.catch_up.needs_checkpoint() && self.gossip.is_group_far_ahead(self.now)
-            || self.catch_up.is_catching_up() && self.now < self.contact.returning_until
-    }
-
-    /// Returns whether to postpone this voter's turn, because ordering waits for returners whose stream needs the airtime.
-    fn should_yield_turn(&mut self) -> bool {
-        let voter_count = self.ledger.roster().voters.len();
-        let turn_time = self.contact.last_turn_at + YIELDING_TURN_INTERVAL;
-        self.now - self.contact.last_block_at > MIN_BLOCK_TIMEOUT
-            && self.catch_up.count_returning_neighbors(self.now)
-                >= MIN_RETURNER_COUNT.max(voter_count / MIN_RETURNER_COUNT)
-            && !self.check_timer(Some(turn_time))
+        self.sync_trigger.record_return(self.now);
     }
 
     pub(super) fn handle_gossip_frame(&mut self, arrival_time: Instant, peer: PeerId, frame: &[u8]) {
@@ -110,69 +77,31 @@ impl Engine {
         self.creator.is_rule_stale = true;
     }
 
-    /// Returns whether the node waits for a block that is overdue.
-    fn check_block_timeout(&mut self) -> bool {
-        let is_far_behind = self.gossip.is_group_far_ahead(self.now);
-        let is_forced = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait());
-        let is_waiting = is_forced
-            || self.is_behind_beacon()
-            // After a restart the only voter answers no pull for ordered events, and has no reason to create new ones.
-            || self.ledger.roster().voters.len() == 1 && !self.is_customer() && self.gossip.is_behind_summary(self.now)
-            || self.progress.get_stall_time().is_some()
-            || is_far_behind
-            || self.gossip.is_lagging(self.now);
-        let since = self.contact.waiting_since.or(Some(self.now)).filter(|_| is_waiting && !self.ledger.is_closed());
-        self.contact.waiting_since = since;
-        self.contact.far_behind_since = self.contact.far_behind_since.or(Some(self.now)).filter(|_| is_far_behind);
-        let timeout = MIN_BLOCK_TIMEOUT.max(BLOCK_TIMEOUT_PERIODS * self.gossip.get_period());
-        let timeout = timeout.max(self.gossip.compute_min_sync_delay(self.now));
-        // Gossip repairs a fade at less cost, so it gets a second timeout for as long as it makes progress.
-        let max_delay = timeout.max(self.gossip.compute_max_repair_time());
-        let get_start = |since: Instant| {
-            self.gossip.get_progress_time().saturating_sub(timeout / 2).clamp(since, since + max_delay)
-        };
-        // A node that is far behind may still get blocks, but more slowly than the group makes them.
-        let far_start = self.contact.far_behind_since.map(|time| time.min(self.contact.last_block_at));
-        self.check_timer(since.map(|since| far_start.unwrap_or_else(|| get_start(since)) + timeout))
-    }
-
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
         self.catch_up.set_avoided_voters(self.consensus.list_uncited_voters());
-        self.contact.is_stalled = self.check_block_timeout();
-        self.contact.is_behind = self.is_returning()
-            || self.contact.is_stalled && (self.contact.far_behind_since.is_some() || self.gossip.is_lagging(self.now));
+        let is_block_expected =
+            self.hook.as_ref().is_some_and(|hook| hook.should_force_wait()) || self.is_behind_beacon();
+        with_context!(self, |context| self.sync_trigger.update_lag(
+            context,
+            &self.gossip,
+            &self.catch_up,
+            is_block_expected
+        ));
         // Nothing can be ahead of a closed ledger or of the only voter.
         if self.ledger.is_closed() || self.is_sole_voter() {
             self.catch_up.stop();
-        } else if self.contact.is_stalled {
+        } else if self.sync_trigger.is_stalled() {
             self.call_catch_up(CatchUp::start_probing);
         }
         if self.catch_up.poll_timeout().is_some_and(|time| time <= self.now) {
             self.call_catch_up(CatchUp::handle_timeout)?;
         }
         self.handle_catch_up_outputs()?;
-        if self.now <= self.contact.returning_until && self.catch_up.is_receiving() {
-            self.contact.returning_until = self.now + MIN_BLOCK_TIMEOUT;
-        }
-        let is_returning = self.is_returning();
-        self.creator.is_rule_stale |= std::mem::replace(&mut self.contact.was_returning, is_returning) != is_returning;
-        self.set_deadline(Some(self.contact.returning_until).filter(|&time| is_returning && time > self.now));
+        let is_returning =
+            with_context!(self, |context| self.sync_trigger.update_turns(context, &self.gossip, &self.catch_up));
         self.gossip.set_catching_up(is_returning);
-        let is_yielding = self.should_yield_turn();
-        self.creator.is_rule_stale |= std::mem::replace(&mut self.contact.is_yielding, is_yielding) != is_yielding;
-        self.reserve_next_turn();
+        reserve_next_turn(&mut self.link, &self.gossip);
         self.process_missed_records()
-    }
-
-    /// Keeps this voter's next event from queueing behind a symbol. A late event holds up the whole group.
-    fn reserve_next_turn(&mut self) {
-        if self.link.is_broadcast()
-            && self.link.is_sending_blob()
-            && let Some(turn_time) = self.gossip.get_next_turn()
-        {
-            let guard_time = MAX_TURN_GUARD_TIME.min(self.gossip.get_period() / 6);
-            self.link.reserve_interval(turn_time.saturating_sub(guard_time)..turn_time + guard_time / 8);
-        }
     }
 
     pub(super) fn handle_catch_up_outputs(&mut self) -> StoreResult<()> {
@@ -226,9 +155,7 @@ impl Engine {
         self.store.install_checkpoint(&ledger, certified)?;
         self.detect_unknown_entries(&ledger);
         self.ledger = ledger;
-        self.contact.record_block(self.now);
-        // Pulls fill the gaps of the buffered frames.
-        (self.contact.far_behind_since, self.contact.returning_until) = Default::default();
+        self.sync_trigger.record_checkpoint(self.now);
         self.local.missed_ranges.push(missed);
         self.save_local_state();
         self.record_ordering_progress();
@@ -243,29 +170,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns the index of a missed range, and its prefix of which all own records are held.
-    fn find_fetched_missed_range(&self) -> Option<(usize, Range<Position>)> {
-        let first = self.local.missed_ranges.first()?;
-        let prefix = first.start..self.store.get_history_length().min(first.end).max(first.start);
-        if !prefix.is_empty() || first.is_empty() {
-            return Some((0, prefix));
-        }
-        // A grant of a voter id is read from the whole history.
-        if !self.has_unknown_entries() || !self.signer.is_verified() {
-            return None;
-        }
-        // The unknown entries may never arrive, and later ranges hold the results of the requests that did not wait.
-        self.local.missed_ranges.iter().cloned().enumerate().find(|(_, range)| {
-            range.start >= self.local.unknown_entries_end
-                && self.store.get_log_gaps().iter().all(|gap| gap.end <= range.start || range.end <= gap.start)
-        })
-    }
-
     /// Processes the own records that catch-up skipped, as far as they have been fetched since.
     fn process_missed_records(&mut self) -> StoreResult<()> {
-        while let Some((index, range)) = self.find_fetched_missed_range() {
-            let records = self.store.read_own_records(range.clone(), Direction::Ascending, MISSED_RECORD_BATCH)?;
-            let end = records.get(MISSED_RECORD_BATCH - 1).map_or(range.end, |(position, _)| position + 1);
+        while let Some((index, range)) = find_fetched_missed_range(self.node()) {
+            let (records, end) = read_missed_batch(&self.store, range)?;
             for (position, record) in records {
                 self.process_own_record(position, record)?;
             }
@@ -275,5 +183,192 @@ impl Engine {
             self.submissions.mark_stale();
         }
         Ok(())
+    }
+
+    pub(super) fn is_returning(&self) -> bool {
+        self.sync_trigger.is_returning(self.now, &self.gossip, &self.catch_up)
+    }
+
+    /// Returns whether this device no longer takes part in its group, and a member may lack a record or certificate that
+    /// only this device holds.
+    pub fn has_unconfirmed_copy(&self) -> bool {
+        let has_stopped = self.has_ended() || self.lifecycle.phase == Phase::Archived;
+        has_stopped && self.replication.has_unconfirmed_copy(&self.build_replication_context())
+    }
+
+    /// Asks the members in range to confirm the copy of a device that has left or whose group has closed, unless it is
+    /// asking already. Their replies supersede earlier confirmations.
+    pub fn request_confirmations(&mut self, now: Instant) {
+        self.begin_call(now);
+        if matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved) && !self.replication.is_handover_running() {
+            self.replication.request_recheck();
+            self.advance_replication();
+        }
+    }
+
+    /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
+    /// a [`Notification::StatusChanged`] follows each change.
+    pub fn awaits_confirmations(&self) -> bool {
+        self.is_radio_on() && self.replication.awaits_first_replies()
+    }
+
+    /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.
+    pub fn may_hold_last_copy(&self, now: Instant) -> bool {
+        self.has_unconfirmed_copy() || self.lifecycle.phase == Phase::Dissolved && self.replication.is_serving(now)
+    }
+
+    pub(super) fn is_restoring_log(&self) -> bool {
+        self.find_log_gap().is_some() && self.replication.is_restoring_log(&self.build_replication_context())
+    }
+
+    pub(super) fn build_replication_context(&self) -> log_replication::Context<'_> {
+        build_replication_context!(self)
+    }
+
+    /// Runs `call` on the component, and passes on its outputs.
+    pub(super) fn call_replication<T>(
+        &mut self,
+        call: impl FnOnce(&mut LogReplication, &log_replication::Context, &mut ChaCha20Rng) -> T,
+    ) -> T {
+        let context = build_replication_context!(self);
+        let value = call(&mut self.replication, &context, &mut self.rng);
+        while let Some(output) = self.replication.poll_output() {
+            match output {
+                log_replication::Output::Message(recipient, message) => {
+                    self.send_message(recipient, &Message::Replication(message));
+                    self.set_deadline(self.link.poll_timeout());
+                }
+                log_replication::Output::Source(sender, held) => {
+                    self.call_catch_up(|catch_up, context| catch_up.handle_departure(context, sender, &held));
+                }
+                log_replication::Output::Changed => {
+                    self.commits.notify_status_change();
+                    self.schedule_sync();
+                }
+            }
+        }
+        value
+    }
+
+    pub(super) fn handle_replication_message(&mut self, sender: Sender, message: ReplicationMessage) {
+        if matches!(message, ReplicationMessage::HandoverQuery(_)) && !self.has_ended() && self.has_ledger() {
+            with_context!(self, |context| confirm_late_handover(context, sender.member));
+        }
+        self.call_replication(|replication, context, rng| replication.handle_message(context, rng, sender, message));
+    }
+
+    /// Starts a handover once after each leave, closing, wake and restart, and sends the queries that are due.
+    pub(super) fn advance_replication(&mut self) {
+        self.resume_backfill();
+        self.replication.record_service(self.now, self.catch_up.get_statistics().served_request_count);
+        if self.signer.is_verified() && self.is_current() {
+            self.replication.record_verified_length(self.ledger.log().length());
+        }
+        let is_log_final = self.ledger.is_closed() && self.report.head.length == self.ledger.log().length();
+        if is_log_final && self.fault.is_none() || self.lifecycle.phase == Phase::Left {
+            self.call_replication(LogReplication::start_handover);
+        }
+        if self.is_radio_on() {
+            let heard_at = self.replication.is_handover_running().then(|| self.get_roster_last_heard()).flatten();
+            let deadline =
+                self.call_replication(|replication, context, rng| replication.handle_timeout(context, rng, heard_at));
+            self.set_deadline(deadline);
+        }
+    }
+
+    /// Fetches discarded records again once the account has rejoined.
+    fn resume_backfill(&mut self) {
+        let is_member = matches!(self.lifecycle.phase, Phase::Resuming | Phase::Voting | Phase::Following);
+        if is_member && self.store.are_foreign_records_discarded() {
+            self.store.resume_backfill();
+            self.catch_up.restart_backfill(self.now);
+            self.has_input = true;
+        }
+    }
+
+    /// Returns whether the group has just closed, so that the other voters may still need this node's last events.
+    pub fn is_closing(&self) -> bool {
+        self.lifecycle.phase == Phase::Dissolved && self.handover.is_closing()
+    }
+
+    /// Makes a restart continue the handover of the leave that the next commit stores.
+    pub(super) fn save_pending_handover(&mut self) {
+        self.replication.request_handover();
+        with_context!(self, |context| save_leave_time(context));
+    }
+
+    /// Returns whether this member's restored store shows its account as closed, and a lost store may have reopened it.
+    fn may_have_rejoined(&self) -> bool {
+        let is_state_restored = match self.lifecycle.phase {
+            Phase::Left => matches!(self.get_request_origin(), Some(RequestOrigin::Backup { .. })),
+            phase => phase == Phase::Leaving,
+        };
+        is_state_restored && self.is_account_closed() && self.is_unfenced_backup() && !self.is_customer()
+    }
+
+    /// Returns whether the group may need the vote or the last events of this node, which has asked to leave.
+    ///
+    /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
+    /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
+    pub fn is_needed_leaver(&self, now: Instant) -> bool {
+        let leaver = Leaver {
+            phase: self.lifecycle.phase,
+            has_storage_fault: self.has_storage_fault(),
+            may_have_rejoined: self.may_have_rejoined(),
+            can_group_recover: self.assess_renewal_need() != Need::Unsafe,
+            is_handover_running: self.replication.is_handover_running(),
+            hears_quorum: self.count_needed_voters(now) == 0,
+        };
+        leaver.is_needed(NodeView { now, ..self.node() }, &self.outbox)
+    }
+
+    /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
+    pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
+        if !self.handover.has_deadline() {
+            let is_pending = phase == Phase::Left && self.replication.is_handover_due();
+            let is_serving = self.recovery.is_ready || is_pending && self.has_ledger();
+            if is_serving && phase == Phase::Left {
+                self.call_replication(LogReplication::start_handover);
+                let served_at = self.catch_up.get_last_service_time();
+                if with_context!(self, |context| self.handover.check_extension(context, served_at))
+                    || self.replication.is_handover_running()
+                {
+                    return false;
+                }
+            }
+            with_context!(self, |context| self.handover.set_deadlines(
+                context.node(),
+                self.lifecycle.phase,
+                phase,
+                is_serving
+            ));
+        }
+        with_context!(self, |context| self.handover.check_deadlines(context))
+    }
+
+    /// Silences a customer that has nothing pending and has left its stall's range, and restarts its sync on its return.
+    /// Other customers' frames are no sign of the stall, or those that left together would keep each other sending.
+    pub(super) fn update_dormancy(&mut self) {
+        let was_dormant = self.dormancy.is_dormant();
+        let is_active = !self.link.is_broadcast()
+            || !self.is_customer()
+            || !self.has_ledger()
+            || self.local.is_leaving
+            || self.outbox.get_request_count() > 0
+            || !self.local.missed_ranges.is_empty()
+            || self.barriers.is_awaited()
+            || self.catch_up.is_receiving()
+            || self.replication.is_backfill_proxy(self.now)
+            || self.is_behind_beacon()
+            || self.gossip.is_group_far_ahead(self.now);
+        let find_contact_time =
+            || self.get_roster_last_heard().max(self.gossip.get_last_summary_time()).max(self.progress.ordered_at);
+        let contact_at = if is_active { None } else { find_contact_time() };
+        self.dormancy.record_step(self.now, is_active, contact_at);
+        if was_dormant && !self.dormancy.is_dormant() && !self.recovery.is_fresh {
+            // The requests that it did not send have lengthened the intervals between retries.
+            self.carry_schedule = Default::default();
+            self.start_catch_up();
+        }
     }
 }

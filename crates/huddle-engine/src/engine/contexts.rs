@@ -133,7 +133,6 @@ impl Engine {
                 Effect::Checkpoint(position) => self.request_checkpoint(position),
                 Effect::Counter(name) => self.increment_counter(name),
                 Effect::UrgentSync => self.commits.request_sync(self.now),
-                Effect::SharedSync => self.commits.request_shared_sync(self.now),
                 Effect::DelayedSync => self.schedule_sync(),
                 Effect::StatusChanged => self.commits.notify_status_change(),
                 Effect::Result(view) => self.commits.stage_result(self.now, *view),

@@ -4,44 +4,14 @@
 use std::time::Duration;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Instant, Item, Operation, PeerId, StallCode, codec};
-use rand::RngExt;
+use huddle_types::{Instant, Item, PeerId, StallCode, codec};
 
 use super::Engine;
-use crate::outbox::ClientRequest;
 use crate::till::Till;
-use crate::{Error, Request, Result, till};
+use crate::{Error, Result, till};
 
 /// Gossip has brought an idle customer level by then, unless it is stuck.
 const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// An idle customer sends nothing once it has run for this long without a sign of its stall. Voters in range send about
-/// one frame per second, and one of those ends the silence.
-const DORMANCY_TIMEOUT: Duration = Duration::from_secs(10);
-/// A longer time between two steps is a pause or a sleep, in which the node could hear nothing.
-const MAX_STEP_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Measures for how long a customer has had no reason to send.
-#[derive(Default)]
-pub(super) struct Dormancy {
-    idle_duration: Duration,
-    updated_at: Option<Instant>,
-    last_contact_at: Option<Instant>,
-}
-
-impl Dormancy {
-    /// Returns whether the node must start no exchange of its own. It still answers its neighbors' catch-up requests.
-    pub fn is_dormant(&self) -> bool {
-        self.idle_duration >= DORMANCY_TIMEOUT
-    }
-
-    /// `contact_at` is the time of the latest sign of the stall.
-    fn record_step(&mut self, now: Instant, is_active: bool, contact_at: Option<Instant>) {
-        let interval = self.updated_at.replace(now).map_or(Duration::ZERO, |time| MAX_STEP_INTERVAL.min(now - time));
-        let has_contact = std::mem::replace(&mut self.last_contact_at, contact_at) < contact_at;
-        self.idle_duration = if is_active || has_contact { Duration::ZERO } else { self.idle_duration + interval };
-    }
-}
 
 impl Engine {
     /// Returns the code with which customers pay this stall without joining it. It has no addresses, and holds no secret.
@@ -138,32 +108,6 @@ impl Engine {
         }
     }
 
-    /// Silences a customer that has nothing pending and has left its stall's range, and restarts its sync on its return.
-    /// Other customers' frames are no sign of the stall, or those that left together would keep each other sending.
-    pub(super) fn update_dormancy(&mut self) {
-        let was_dormant = self.dormancy.is_dormant();
-        let is_active = !self.link.is_broadcast()
-            || !self.is_customer()
-            || !self.has_ledger()
-            || self.local.is_leaving
-            || self.outbox.get_request_count() > 0
-            || !self.local.missed_ranges.is_empty()
-            || self.barriers.is_awaited()
-            || self.catch_up.is_receiving()
-            || self.replication.is_backfill_proxy(self.now)
-            || self.is_behind_beacon()
-            || self.gossip.is_group_far_ahead(self.now);
-        let find_contact_time =
-            || self.get_roster_last_heard().max(self.gossip.get_last_summary_time()).max(self.progress.ordered_at);
-        let contact_at = if is_active { None } else { find_contact_time() };
-        self.dormancy.record_step(self.now, is_active, contact_at);
-        if was_dormant && !self.dormancy.is_dormant() && !self.recovery.is_fresh {
-            // The requests that it did not send have lengthened the intervals between retries.
-            self.carry_schedule = Default::default();
-            self.start_catch_up();
-        }
-    }
-
     /// Returns whether the group has something to order, and this node should ask for it if it does not come. An idle
     /// customer does so only if it still hears a voter after [`IDLE_BLOCK_TIMEOUT`], so it is silent out of range.
     pub(super) fn should_await_blocks(&mut self) -> bool {
@@ -177,48 +121,5 @@ impl Engine {
         }
         let (_, since) = *self.creator.unordered_since.get_or_insert((height, self.now));
         self.get_roster_last_heard() > Some(since + IDLE_BLOCK_TIMEOUT)
-    }
-
-    /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has
-    /// answered. The payee is in the genesis record. The entries name the digest of those that precede them, so they have
-    /// no effect if the account has a history that this store lacks.
-    ///
-    /// An invited newcomer does the same once the roster that its invite pins has shown the payee's account.
-    pub(super) fn can_pay_before_sync(&self) -> bool {
-        let is_signed = self.outbox.iter_operations(self.get_final_nonce()).any(|entry| entry.get_debit() > 0);
-        if !self.has_ledger() && !self.is_customer() {
-            let has_known_payee = |client: &ClientRequest| matches!(&client.request, Request::Transfer { payee, .. } if self.catch_up.find_trusted_account(payee).is_some());
-            return !self.signer.is_restored
-                && self.key != self.ledger.genesis().founder
-                && (is_signed || self.outbox.iter_requests().any(has_known_payee))
-                && self.list_accepted_tickets().is_empty();
-        }
-        let is_answered = self.outbox.get_request_count() > 0 && self.purchases.has_recent_answer(self.now);
-        (is_signed || is_answered) && self.is_customer() && (!self.has_ledger() || self.signer.is_verified())
-    }
-
-    /// Returns whether this node is a current customer with nothing pending.
-    pub(super) fn is_idle_customer(&self) -> bool {
-        self.recovery.is_fresh
-            && !self.needs_freshness_proof()
-            && !self.local.is_leaving
-            && self.is_customer()
-            && self.outbox.list_indices().is_empty()
-    }
-
-    /// Queues the entry whose ordering shows a node without a vote that its log is current, unless it knows that or one is pending.
-    pub(super) fn queue_barrier(&mut self) {
-        let mut pending = self.outbox.iter_operations(self.get_final_nonce());
-        let is_pending = pending.any(|operation| matches!(operation, Operation::Barrier { .. } | Operation::Leave));
-        drop(pending);
-        if self.needs_freshness_proof() && !is_pending && !self.is_closure_confirmed() {
-            let barrier = Operation::Barrier { salt: self.rng.random() };
-            if self.recovery.is_fresh {
-                self.recovery.proof.record_salted_entry(barrier.clone());
-            } else {
-                self.register_salted_entry(&barrier);
-            }
-            self.queue_operation(barrier);
-        }
     }
 }

@@ -14,7 +14,7 @@ use rand::RngExt;
 use self::presence_check::PresenceCheck;
 use super::Engine;
 use super::attestation::RequestOrigin;
-use super::handover::Handover;
+use crate::handover::{Handover, is_handover_unconfirmed};
 use crate::outbox::SubmissionIndex;
 use crate::{Error, Phase, Result};
 
@@ -44,7 +44,6 @@ pub(super) struct Lifecycle {
     was_ready: bool,
     /// Whether the ledger has shown the account as closed since the last join.
     was_closed: bool,
-    pub handover: Handover,
     /// The number of missing voters plus that of voters without a recent event, while ordering is stalled.
     missing_count: Option<usize>,
 }
@@ -62,7 +61,6 @@ impl Default for Lifecycle {
             is_refreshed: false,
             was_ready: false,
             was_closed: false,
-            handover: Handover::default(),
             missing_count: None,
         }
     }
@@ -109,11 +107,10 @@ impl Engine {
     pub fn wake(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         if self.lifecycle.phase == Phase::Left && self.has_ledger() && self.lifecycle.refresh_deadline.is_none() {
-            (self.lifecycle.refresh_deadline, self.lifecycle.handover) =
-                (Some(self.now + REFRESH_TIMEOUT), Handover::default());
+            (self.lifecycle.refresh_deadline, self.handover) = (Some(self.now + REFRESH_TIMEOUT), Handover::default());
             self.lifecycle.is_refreshed = true;
             self.replication.request_recheck();
-            self.skip_buffered_datagrams();
+            self.arrivals.skip_buffered_datagrams(self.now);
             self.start_recovery();
         } else if self.is_radio_on() && !self.dormancy.is_dormant() {
             self.schedule_beacon_reply();
@@ -129,7 +126,7 @@ impl Engine {
         self.lifecycle.presence_check.reset_addition();
         self.submissions.mark_stale();
         if self.lifecycle.phase == Phase::Asleep {
-            self.skip_buffered_datagrams();
+            self.arrivals.skip_buffered_datagrams(self.now);
             self.start_recovery();
             // Its nonces still hold, as after a pause, so a voter can carry its entries while it catches up.
             self.recovery.is_ready |= self.lifecycle.was_ready;
@@ -146,7 +143,7 @@ impl Engine {
         self.end_sleep()?;
         if self.has_unsigned_rejoin() {
             self.save_membership_request(None, true, None)?;
-            self.lifecycle.handover.has_cancelled_join = true;
+            self.handover.record_cancelled_join();
             self.update_phase();
             return Ok(());
         }
@@ -196,7 +193,7 @@ impl Engine {
     }
 
     fn restart_lifecycle(&mut self) {
-        self.lifecycle = Lifecycle::default();
+        (self.lifecycle, self.handover) = Default::default();
         self.submissions = std::mem::take(&mut self.submissions).restart();
         self.replication.reset_handover();
         self.start_recovery();
@@ -627,7 +624,7 @@ impl Engine {
             || !(has_pending_entries
                 || self.has_unordered_ticket_block()
                 || is_needed
-                || self.is_handover_unconfirmed())
+                || is_handover_unconfirmed(self.node()))
     }
 
     fn set_outbox_retry(&mut self, time: Option<Instant>) {

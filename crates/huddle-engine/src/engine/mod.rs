@@ -15,14 +15,19 @@ use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
 use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
+use crate::arrivals::Arrivals;
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
 use crate::clock_correction::ClockCorrection;
 use crate::commit_pipeline::{CommitPipeline, DurableState};
+use crate::dormancy::Dormancy;
+use crate::event_intake::EventIntake;
+use crate::handover::Handover;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
 use crate::message::Message;
+use crate::order_state::OrderState;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
@@ -31,6 +36,7 @@ use crate::renewal::VoterRenewal;
 use crate::report::Report;
 use crate::signer::Signer;
 use crate::submissions::Submissions;
+use crate::sync_trigger::SyncTrigger;
 use crate::tables::{LOCAL_STATE, LocalState};
 use crate::ticket_returns::TicketReturns;
 use crate::till::Till;
@@ -40,7 +46,6 @@ use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
 mod contexts;
 
 mod admission;
-mod arrivals;
 mod attestation;
 mod barrier;
 mod beacon;
@@ -49,7 +54,6 @@ mod catch_up;
 mod creation;
 mod customer;
 mod evidence;
-mod handover;
 mod hook;
 mod membership;
 mod monitor;
@@ -58,7 +62,6 @@ mod pause;
 mod queries;
 mod recovery;
 mod replacement_ping;
-mod replication;
 mod signing;
 mod stall;
 mod start;
@@ -111,15 +114,20 @@ pub struct Engine {
     chain_wait: ChainWait,
     /// The log's length when this node last requested a checkpoint.
     requested_checkpoint_length: u64,
-    arrivals: arrivals::Arrivals,
+    arrivals: Arrivals,
     commits: CommitPipeline,
-    contact: catch_up::Contact,
+    sync_trigger: SyncTrigger,
+    beacons: beacon::Beacons,
+    /// When the engine last ran, if a pause since then would make the ledger stale.
+    heartbeat_at: Option<Instant>,
+    handover: Handover,
     creator: creation::Creator,
-    dormancy: customer::Dormancy,
+    dormancy: Dormancy,
     evidence: evidence::Evidence,
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
-    order: ordering::OrderState,
+    order: OrderState,
+    intake: EventIntake,
     purchases: PurchaseClock,
     clock_correction: ClockCorrection,
     submissions: Submissions,
@@ -149,7 +157,7 @@ impl Engine {
             let had_input = self.has_input;
             self.begin_call(now);
             self.call_hook(|hook, _| hook.observe_datagram(datagram));
-            if now >= self.contact.stale_until && !self.commits.is_stalled(self.now) {
+            if !self.arrivals.is_stale(now) && !self.commits.is_stalled(self.now) {
                 // Another group's datagram can only postpone what is due.
                 self.has_input = self.link.handle_datagram(now, source, datagram) || had_input;
                 self.arrivals.collect_events(now, &mut self.link);
@@ -549,7 +557,7 @@ impl Engine {
 
     fn send_gossip_frames(&mut self) {
         // A renewal that needs a leaver's key also needs it to exchange the events of the cut.
-        let is_finished = self.lifecycle.handover.is_gossip_stopped(self.now) && !self.has_lost_voter_id();
+        let is_finished = self.handover.is_gossip_stopped(self.now) && !self.has_lost_voter_id();
         if is_finished || self.dormancy.is_dormant() {
             return;
         }

@@ -405,4 +405,8 @@ impl Engine {
             with_context!(self, |context| self.pending_pool.exchange_entries(context, &inputs));
         }
     }
+
+    pub(super) fn can_pay_before_sync(&self) -> bool {
+        self.planner().can_pay_before_sync(self.purchases.has_recent_answer(self.now))
+    }
 }

@@ -15,7 +15,7 @@ use huddle_types::{
 };
 
 use crate::node_view::NodeView;
-use crate::outbox::{Intent, Outbox};
+use crate::outbox::{ClientRequest, Intent, Outbox};
 use crate::unordered::list_joining_members;
 use crate::{Error, Guest, Request, Result, TicketStore};
 
@@ -291,6 +291,29 @@ impl<'a> Planner<'a> {
     /// Returns the last membership operation that is not executed yet.
     pub fn find_pending_membership_operation(&self) -> Option<&'a Operation> {
         self.outbox.iter_operations(self.node.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
+    }
+
+    /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has
+    /// answered. The payee is in the genesis record. The entries name the digest of those that precede them, so they have
+    /// no effect if the account has a history that this store lacks.
+    ///
+    /// An invited newcomer does the same once the roster that its invite pins has shown the payee's account.
+    pub fn can_pay_before_sync(&self, has_clock_answer: bool) -> bool {
+        let is_signed = self.outbox.iter_operations(self.node.get_final_nonce()).any(|entry| entry.get_debit() > 0);
+        if !self.node.has_ledger() && !self.node.is_customer() {
+            let has_known_payee = |client: &ClientRequest| match &client.request {
+                Request::Transfer { payee, .. } => self.inputs.catch_up.find_trusted_account(payee).is_some(),
+                _ => false,
+            };
+            return !self.node.status.is_restored
+                && self.node.key != self.node.ledger.genesis().founder
+                && (is_signed || self.outbox.iter_requests().any(has_known_payee))
+                && self.list_accepted_tickets().is_empty();
+        }
+        let is_answered = self.outbox.get_request_count() > 0 && has_clock_answer;
+        (is_signed || is_answered)
+            && self.node.is_customer()
+            && (!self.node.has_ledger() || self.node.status.is_verified)
     }
 }
 

@@ -20,8 +20,8 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::engine::Engine;
-use crate::engine::handover::MAX_SMALL_VOTER_COUNT;
 use crate::message::{BranchMessage, Message, RosterTag};
+use crate::presence::MAX_SMALL_VOTER_COUNT;
 
 /// Each answer divides the epochs in which the branches may have parted into this many intervals.
 const INTERVAL_COUNT: Epoch = 32;

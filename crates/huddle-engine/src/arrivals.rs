@@ -8,14 +8,27 @@ use std::time::Duration;
 use huddle_link::{Link, LinkEvent};
 use huddle_types::Instant;
 
+const SOCKET_DRAIN_TIME: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
-pub(super) struct Arrivals {
+pub(crate) struct Arrivals {
     events: VecDeque<(Instant, LinkEvent)>,
     /// The latest time that [`Self::poll_event`] has returned, or at which it found no event.
     last_time: Instant,
+    /// Datagrams before this time waited in the socket while the process was stopped.
+    stale_until: Instant,
 }
 
 impl Arrivals {
+    /// Drops the datagrams that the socket buffered during a long stop. They would pass for recent ones.
+    pub fn skip_buffered_datagrams(&mut self, now: Instant) {
+        self.stale_until = now + SOCKET_DRAIN_TIME;
+    }
+
+    pub fn is_stale(&self, arrival_time: Instant) -> bool {
+        arrival_time < self.stale_until
+    }
+
     /// Takes the events of `link`, whose last datagram arrived at `arrival_time`.
     pub fn collect_events(&mut self, arrival_time: Instant, link: &mut Link) {
         self.events.extend(std::iter::from_fn(|| link.poll_event()).map(|event| (arrival_time, event)));
