@@ -9,23 +9,42 @@ use huddle_bench::sim::create_driver;
 use huddle_engine::message::{Message, Stage};
 use huddle_engine::{Hook, HookContext, Phase, Request, SubmissionState};
 use huddle_ledger::verify_proof_file;
-use huddle_types::{DirectVerifier, Event, EventBody, EventId, ForkProof, Item, Payload, VoterId};
+use huddle_types::{DirectVerifier, Event, EventBody, EventId, ForkProof, Instant, Item, Payload, VoterId};
 
 use crate::TestGroup;
+
+/// Makes a voter sign one event at once, even in an idle group.
+#[derive(Default)]
+struct EventTrigger {
+    has_signed: bool,
+}
+
+impl Hook for EventTrigger {
+    fn should_force_event(&mut self, _: Instant) -> bool {
+        !self.has_signed
+    }
+
+    fn edit_event(&mut self, context: &mut HookContext, _: &mut EventBody) {
+        self.has_signed = true;
+        context.counters.insert("triggered_events", 1);
+    }
+}
 
 impl TestGroup {
     fn get_notice_code(&self, node: u32) -> Option<String> {
         self.get_status(node).store_notice.map(|notice| notice.code)
     }
 
-    /// Cuts `nodes` off, so that only they hold their last events, and then wipes or restores their stores.
+    /// Cuts `nodes` off, has each sign an event that no other node receives, and then wipes or restores their stores.
     fn lose_stores(&mut self, kind: FaultKind, nodes: Range<u32>) {
         if kind == FaultKind::RollbackDisk {
             nodes.clone().for_each(|node| self.start_rollback(node, 2.0));
         }
         self.run_for(1.7);
         self.start_fault(FaultKind::Partition, 0.5, nodes.clone());
+        nodes.clone().for_each(|node| self.set_hook(node, EventTrigger::default()));
         self.run_for(0.2);
+        assert!(nodes.clone().all(|node| self.get_counter(node, "engine_triggered_events") == 1));
         if kind == FaultKind::WipeDisk {
             self.start_fault(kind, 0.1, nodes);
         }
@@ -295,22 +314,18 @@ fn a_node_that_was_expelled_while_away_resolves_its_submissions_and_has_nothing_
 
 #[test]
 fn customers_follow_a_renewal_of_the_staff_and_its_statement_verifies() {
-    let mut unrenewed_seeds = Vec::new();
-    for seed in 0..3 {
+    for seed in 0..12 {
         let mut group = TestGroup::from_settings("members = 9, staff_count = 5, has_full_customers = true", 5.0, seed);
         group.wait_for_voters(0..5);
         group.lose_stores(FaultKind::RollbackDisk, 3..5);
         group.wait_for_voters(3..5);
         let epoch = group.get_status(3).epoch;
         group.wait_until(10.0, |group| (0..9).all(|node| group.get_status(node).epoch >= epoch));
-        if !(0..5).any(|node| group.get_counter(node, "engine_renewals") == 1) {
-            unrenewed_seeds.push(seed);
-        }
+        assert!((0..5).any(|node| group.get_counter(node, "engine_renewals") == 1), "no renewal on seed {seed}");
         let statement = group.0.backend.call_engine(NodeId(0), |engine, now| engine.export_statement(now));
         verify_proof_file(statement.unwrap().unwrap().file.as_bytes(), None, &DirectVerifier).unwrap();
         group.assert_convergence();
     }
-    assert!(unrenewed_seeds.is_empty(), "bug 1174: no renewal on seeds {unrenewed_seeds:?}");
 }
 
 #[test]

@@ -16,12 +16,12 @@ use huddle_types::{Destination, Event, EventBody, EventId, Instant, Item, codec}
 use crate::TestGroup;
 
 impl TestGroup {
-    fn set_hook(&mut self, node: u32, hook: impl Hook + 'static) {
+    pub fn set_hook(&mut self, node: u32, hook: impl Hook + 'static) {
         self.0.backend.call_engine(NodeId(node), |engine, now| engine.set_hook(now, Box::new(hook))).unwrap();
     }
 
     /// Delivers a datagram only if `is_linked(source, receiver)`.
-    fn set_links(&mut self, is_linked: fn(u64, u64) -> bool) {
+    pub fn set_links(&mut self, is_linked: fn(u64, u64) -> bool) {
         self.0.backend.set_delivery_filter(Some(Box::new(move |delivery| {
             is_linked(delivery.source.0, delivery.receiver.0).then_some(Duration::ZERO)
         })));

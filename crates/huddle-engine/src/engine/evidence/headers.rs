@@ -17,6 +17,7 @@ use crate::message::{BranchMessage, EventTag};
 
 /// The skipped events whose announcements are not finished.
 const SKIPPED_TIPS: Table<(), BTreeSet<EventId>> = Table::new("engine.skipped_tips");
+/// The tags of one announcement: the two tips per voter of one checkpoint. Further tips get their own announcements.
 const MAX_TAG_COUNT: usize = 2 * MAX_VOTERS;
 const MAX_HEADER_COUNT: usize = 10;
 /// Agreement gets no answer, so an announcement is repeated against loss.
@@ -36,6 +37,18 @@ pub(super) struct Headers {
     announce_at: Option<Instant>,
     next_headers_at: Instant,
     next_tags_at: Instant,
+}
+
+impl Headers {
+    /// Returns the tips to announce now, and removes them if this is their last announcement.
+    fn take_announcement(&mut self) -> Vec<EventId> {
+        let tips = Vec::from_iter(self.skipped_tips.iter().copied().take(MAX_TAG_COUNT));
+        self.sent_count = (self.sent_count + 1) % ANNOUNCEMENT_COUNT;
+        if self.sent_count == 0 {
+            self.skipped_tips.retain(|id| Some(id) > tips.last());
+        }
+        tips
+    }
 }
 
 /// The `salt` keeps a forker from choosing two events with one tag.
@@ -107,20 +120,21 @@ impl Engine {
         if self.evidence.headers.skipped_tips.is_empty() || !self.is_current() || self.progress.is_stalled(self.now) {
             return;
         }
-        let delay = self.compute_announcement_delay() * (1 << self.evidence.headers.sent_count);
+        let first_delay = self.compute_announcement_delay();
         let headers = &mut self.evidence.headers;
-        let announce_at = *headers.announce_at.get_or_insert(self.now + delay);
+        let announce_at = *headers.announce_at.get_or_insert(self.now + first_delay * (1 << headers.sent_count));
         if !self.check_timer(announce_at) {
             return;
         }
-        let tips = self.list_last_headers(self.evidence.headers.skipped_tips.iter().copied());
-        self.send_event_tags(&tips, false);
+        let ids = self.evidence.headers.take_announcement();
+        self.send_event_tags(&self.list_last_headers(ids.into_iter()), false);
         let headers = &mut self.evidence.headers;
-        headers.sent_count += 1;
-        headers.announce_at = (headers.sent_count < ANNOUNCEMENT_COUNT).then_some(self.now + 2 * delay);
-        if headers.announce_at.is_none() {
-            headers.skipped_tips.clear();
+        headers.announce_at =
+            (!headers.skipped_tips.is_empty()).then_some(self.now + first_delay * (1 << headers.sent_count));
+        if headers.skipped_tips.is_empty() {
             self.store.delete_row(&SKIPPED_TIPS, &());
+        } else if headers.sent_count == 0 {
+            self.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
         }
         self.set_deadline(self.evidence.headers.announce_at);
     }
@@ -172,5 +186,31 @@ impl Engine {
             self.record_fork_proof(proof);
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use huddle_types::VoterId;
+
+    use super::*;
+
+    /// Two checkpoints in a group of 80 skip four tips per voter.
+    #[test]
+    fn every_tip_of_two_checkpoints_gets_all_its_announcements() {
+        let list_tips = |voter| [10, 12, 50, 52].map(|sequence| EventId { voter: VoterId(voter), sequence });
+        let tips = BTreeSet::from_iter((0..80).flat_map(list_tips));
+        assert!(tips.len() > MAX_TAG_COUNT);
+        let mut headers = Headers { skipped_tips: tips.clone(), ..Headers::default() };
+        let mut announcement_counts = BTreeMap::new();
+        for _ in 0..2 * ANNOUNCEMENT_COUNT {
+            let announced = headers.take_announcement();
+            assert!(announced.len() <= MAX_TAG_COUNT);
+            announced.into_iter().for_each(|id| *announcement_counts.entry(id).or_insert(0) += 1);
+        }
+        assert_eq!(announcement_counts, tips.into_iter().map(|id| (id, ANNOUNCEMENT_COUNT)).collect());
+        assert!(headers.skipped_tips.is_empty());
     }
 }
