@@ -11,7 +11,25 @@ const MIN_SEQUENCE_BITS: u32 = 4;
 /// A section covers a random range of this many voters, and the sender. That bounds its header and the work per symbol.
 const MAX_RUN_COUNT: usize = 40;
 
+/// A self-clocked voter's earlier events were cited before it created these.
+const SELF_CLOCKED_RUN_LENGTH: u32 = 2;
+
 impl Coder {
+    /// Leaves out the events of several chunks, which would lengthen the symbol and are sent twice.
+    fn select_last_events(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
+        let find_run = |&voter| {
+            let last = EventId { voter, sequence: table.get_latest(voter) };
+            let last =
+                EventId { sequence: last.sequence.checked_sub((Some(last) == plan.frame_event).into())?, ..last };
+            let run = self.window.find_run(now, last, SELF_CLOCKED_RUN_LENGTH)?;
+            let encodings =
+                (0..run.length).filter_map(|age| self.window.get(EventId { sequence: last.sequence - age, ..last }));
+            let length = encodings.take_while(|encoding| encoding.count_chunks() == 1).count() as u32;
+            (length > 0).then_some(CoverageRun { length, ..run })
+        };
+        Coverage::new(table.epoch.into(), MIN_SEQUENCE_BITS, table.get_voters().iter().filter_map(find_run).collect())
+    }
+
     fn select_coverage(&self, now: Instant, table: &Table, plan: &RepairPlan) -> Coverage {
         let max_length = (plan.window.div_duration_f64(plan.period).ceil() as u32).clamp(1, CoverageRun::MAX_LENGTH);
         let mut runs = Vec::new();
@@ -42,7 +60,8 @@ impl Coder {
 
     /// Builds repair symbols that together take at most `max_bytes`, or one symbol if none fits.
     pub fn build_repair(&self, now: Instant, table: &Table, plan: &RepairPlan, max_bytes: usize) -> Option<Repair> {
-        let coverage = self.select_coverage(now, table, plan);
+        let select = if plan.is_self_clocked { Self::select_last_events } else { Self::select_coverage };
+        let coverage = select(self, now, table, plan);
         let encodings: Vec<_> = coverage.iter_ids().filter_map(|id| self.window.get(id)).collect();
         let chunk_counts: Vec<u8> = encodings.iter().map(|encoding| encoding.count_chunks() as u8).collect();
         let symbol_bytes = encodings.iter().map(|encoding| encoding.bytes.len()).max()?.min(Repair::CHUNK_BYTES);

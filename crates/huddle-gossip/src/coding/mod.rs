@@ -36,6 +36,8 @@ pub(crate) struct RepairPlan {
     /// The event in the same frame, which needs no repair at any receiver of that frame.
     pub frame_event: Option<EventId>,
     pub symbol_count: usize,
+    /// Whether to cover each voter's last short events, whatever their age, in place of `window`.
+    pub is_self_clocked: bool,
     pub salt: u8,
 }
 

@@ -6,6 +6,7 @@ mod overheard;
 mod rates;
 mod receive;
 mod restart;
+mod self_clock;
 mod skipped_turns;
 mod transmit;
 
@@ -126,6 +127,7 @@ pub struct Gossip {
     /// Whether the next turn is now, because this node wakes a quiet group.
     is_waking: bool,
     skipped_turns: skipped_turns::SkippedTurns,
+    self_clock: self_clock::SelfClock,
     is_catching_up: bool,
     last_event_at: Option<Instant>,
     frontier_moved_at: Instant,
@@ -182,6 +184,7 @@ impl Gossip {
             is_active: false,
             is_waking: false,
             skipped_turns: Default::default(),
+            self_clock: Default::default(),
             is_catching_up: false,
             last_event_at: None,
             frontier_moved_at: now,
@@ -328,6 +331,9 @@ impl Gossip {
             self.pacer.skip_turns_until(now);
             let quiet_interval = 2 * self.pacer.get_period();
             self.is_waking = self.last_event_at.is_none_or(|at| now - at > quiet_interval);
+            self.self_clock.request_turn(now);
+        } else if !is_active {
+            self.self_clock.cancel_turn();
         }
         self.is_active = is_active;
     }
@@ -347,7 +353,14 @@ impl Gossip {
         self.is_active
             && self.turn_frames.is_empty()
             && self.restart.events.is_empty()
-            && (self.is_waking || now >= self.pacer.get_next_turn())
+            && (self.is_waking && !self.is_self_clocked() || now >= self.get_turn_time())
+    }
+
+    fn get_turn_time(&self) -> Instant {
+        match self.is_active && self.is_self_clocked() {
+            true => self.get_self_clocked_turn_time(),
+            false => self.pacer.get_next_turn(),
+        }
     }
 
     /// Sets whether this node is syncing. It then pulls no events.
@@ -357,7 +370,7 @@ impl Gossip {
 
     /// Returns when this voter's next turn is, if it takes turns.
     pub fn get_next_turn(&self) -> Option<Instant> {
-        self.is_active.then(|| self.pacer.get_next_turn())
+        self.is_active.then(|| self.get_turn_time())
     }
 
     /// Returns when an event last verified or repair data last helped.

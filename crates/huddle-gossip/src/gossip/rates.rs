@@ -178,7 +178,7 @@ impl Gossip {
 
     /// Adds this voter's share of the repair data for an event of `chunk_count` chunks.
     pub(super) fn add_repair_credit(&mut self, now: Instant, chunk_count: usize) {
-        if self.own_voter.is_none() || !self.has_coded_repair() {
+        if self.own_voter.is_none() || !self.has_coded_repair() || self.is_self_clocked() {
             return;
         }
         // The next speakers send all symbols for the further chunks, while the window still covers them.

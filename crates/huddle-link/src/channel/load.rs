@@ -14,7 +14,7 @@ use crate::scheduler::ServiceRates;
 /// The target for the mean utilization of a shared channel. The rest absorbs bursts.
 pub(super) const SHARED_TARGET: f64 = 0.68;
 /// The target once other groups have half of the channel. Their bursts seldom coincide, so less is held back.
-const MULTI_GROUP_TARGET: f64 = 0.76;
+pub(super) const MULTI_GROUP_TARGET: f64 = 0.76;
 /// The target for a device's own link, which also has to carry its other applications.
 const UNICAST_TARGET: f64 = 0.45;
 /// The utilization up to which repair, messages and sync borrow idle airtime.

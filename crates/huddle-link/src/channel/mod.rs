@@ -283,6 +283,7 @@ impl ChannelEstimator {
                 true => monitor.record_airtime(now, datagram.len()),
                 false => monitor.record_received(now, peer, datagram),
             }
+            monitor.enqueue_arrival(now, self.pooled_model.compute_airtime_s(Traffic::from_datagram(datagram.len())));
             self.beacon.record_arrival(now);
         }
     }

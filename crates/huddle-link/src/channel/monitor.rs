@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use huddle_types::{Instant, PeerId};
 
-use super::load::SHARED_TARGET;
+use super::load::{MULTI_GROUP_TARGET, SHARED_TARGET};
 use super::traffic::{AirtimeModel, RateMeter, Traffic};
 use super::{INITIAL_DELIVERY_RATIO, compute_median};
 use crate::seal::{get_datagram_count, get_group_hint};
@@ -38,6 +38,8 @@ const SILENT_DOUBLING_TIME: Duration = Duration::from_secs(4);
 /// 802.11 delivers about this fraction of this offered load. Beyond it the few arrivals understate the load.
 const COLLAPSED_DELIVERY_RATIO: f64 = 0.3;
 const COLLAPSED_LOAD: f64 = 2.0;
+/// The virtual queue forgets any further backlog, so that it drains within a few seconds after an overload.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Sender {
@@ -66,6 +68,8 @@ pub(crate) struct ChannelMonitor {
     expired_at: Instant,
     /// The arrivals since [`Self::take_max_growth`] whose count followed the previous one.
     gapless_count: u32,
+    /// When a link of [`MULTI_GROUP_TARGET`] times the bitrate would have sent all datagrams so far.
+    queue_empty_at: Instant,
 }
 
 impl Default for ChannelMonitor {
@@ -82,6 +86,7 @@ impl Default for ChannelMonitor {
             updated_at: Instant::default(),
             expired_at: Instant::default(),
             gapless_count: 0,
+            queue_empty_at: Instant::default(),
         }
     }
 }
@@ -123,6 +128,16 @@ impl ChannelMonitor {
 
     pub fn record_sent(&mut self, datagram_bytes: usize) {
         self.own.record_traffic(Traffic::from_datagram(datagram_bytes));
+    }
+
+    /// Adds a datagram that has arrived, and the lost ones that it stands for, to the virtual queue.
+    pub(super) fn enqueue_arrival(&mut self, now: Instant, airtime_s: f64) {
+        let service_time = Duration::from_secs_f64(airtime_s / self.get_delivery_ratio() / MULTI_GROUP_TARGET);
+        self.queue_empty_at = (self.queue_empty_at.max(now) + service_time).min(now + MAX_QUEUE_DELAY);
+    }
+
+    pub fn get_queue_delay(&self, now: Instant) -> Duration {
+        self.queue_empty_at - now
     }
 
     pub fn update_rates(&mut self, now: Instant) {
