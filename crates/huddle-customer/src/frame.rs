@@ -1,8 +1,8 @@
 //! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
 
 use huddle_types::{
-    Epoch, ExchangeKey, PublicKey, PurchaseId, ResultShare, RosterDigest, SaleId, SaleRequest, SourceFingerprint,
-    TicketRevocation,
+    Epoch, ExchangeKey, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, ResultShare, RosterDigest, SaleId,
+    SaleRequest, SecretKey, Signature, TicketRevocation, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -126,11 +126,36 @@ pub enum Subject {
     /// The result of a request.
     Sale(SaleId),
     /// The status of a ticket or top-up.
-    Source(SourceFingerprint),
+    Source(SourceQuery),
     /// The result of a purchase's first request, which any device of the customer's key may have signed.
     Purchase(PurchaseId),
     /// Whether the customer's key has joined the stall as a member.
     Account(PublicKey),
+}
+
+/// The right to ask one stall what it has recorded of a ticket or top-up. Other stalls know the source's public key too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SourceQuery {
+    /// The ticket or top-up.
+    pub source: PaymentSource,
+    /// By the source's key. It crosses the air only sealed, and is the secret under which shares answer.
+    pub signature: Signature,
+}
+
+impl SourceQuery {
+    fn compute_digest(group: &GroupId, source: &PaymentSource) -> Hash {
+        Hash::compute("huddle/source-query", &(group, source))
+    }
+
+    /// Signs the query for the stall `group` with the secret `key` of `source`.
+    pub fn sign(group: &GroupId, source: PaymentSource, key: &SecretKey) -> Self {
+        Self { source, signature: key.sign(&Self::compute_digest(group, &source)) }
+    }
+
+    /// Returns whether the holder of the source signed it for the stall `group`.
+    pub fn verify(&self, group: &GroupId, verifier: &dyn Verifier) -> bool {
+        verifier.verify(self.source.get_key(), &Self::compute_digest(group, &self.source), &self.signature)
+    }
 }
 
 /// A voter's sign of life.

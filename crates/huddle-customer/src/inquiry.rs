@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::{
-    GroupId, Instant, PaymentSource, PublicKey, PurchaseId, ResultShare, ResultSubject, SaleId, SaleReceipt,
-    SaleRequest, SaleResult, SourceFingerprint, StallCode,
+    GroupId, Instant, PublicKey, PurchaseId, ResultShare, ResultSubject, SaleId, SaleReceipt, SaleRequest, SaleResult,
+    StallCode,
 };
 
-use crate::frame::{Subject, VoterSet};
+use crate::frame::{SourceQuery, Subject, VoterSet};
 use crate::{Output, TrustedRoster};
 
 /// How many shares wait for the roster that verifies them.
@@ -15,7 +15,7 @@ const MAX_UNVERIFIED_COUNT: usize = 8;
 
 pub(crate) enum Question {
     Sale(SaleId, SaleRequest),
-    Source(SourceFingerprint, PaymentSource),
+    Source(SourceQuery),
     Purchase(PurchaseId),
     Account(PublicKey),
 }
@@ -28,7 +28,7 @@ impl Question {
     pub fn get_subject(&self) -> Subject {
         match *self {
             Self::Sale(id, _) => Subject::Sale(id),
-            Self::Source(fingerprint, _) => Subject::Source(fingerprint),
+            Self::Source(query) => Subject::Source(query),
             Self::Purchase(id) => Subject::Purchase(id),
             Self::Account(key) => Subject::Account(key),
         }
@@ -41,7 +41,7 @@ impl Question {
     pub fn is_answered_by(&self, share: &ResultShare) -> bool {
         match self {
             Self::Sale(id, _) => share.find_answer(id).is_some(),
-            Self::Source(fingerprint, _) => share.find_answer(fingerprint).is_some(),
+            Self::Source(query) => share.find_answer(&query.signature).is_some(),
             Self::Purchase(id) => share.find_answer(id).is_some(),
             Self::Account(key) => share.find_answer(key).is_some(),
         }
@@ -147,8 +147,8 @@ impl Inquiry {
                 };
                 Some(Output::Answered { id: *id, result, receipt: Box::new(receipt) })
             }
-            Question::Source(fingerprint, source) => {
-                Some(Output::SourceStatus { source: *source, status: self.find_agreed_answer(fingerprint, quorum)? })
+            Question::Source(SourceQuery { source, signature }) => {
+                Some(Output::SourceStatus { source: *source, status: self.find_agreed_answer(signature, quorum)? })
             }
             Question::Account(key) => {
                 Some(Output::AccountStatus { has_account: self.find_agreed_answer(key, quorum)? })

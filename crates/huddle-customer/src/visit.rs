@@ -8,13 +8,14 @@ use std::time::Duration;
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
     Destination, GroupId, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
-    SaleReceipt, SaleRequest, SaleResult, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier, codec,
+    SaleReceipt, SaleRequest, SaleResult, SecretKey, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier,
+    codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::frame::{Frame, Open, Part, Query, Service, Subject};
+use crate::frame::{Frame, Open, Part, Query, Service, SourceQuery, Subject};
 use crate::inquiry::{Inquiry, Question};
 use crate::presence::{Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
@@ -230,9 +231,10 @@ impl Visit {
         self.add_inquiry(now, Question::from_request(&self.group, request), false).has_result = true;
     }
 
-    /// Asks what the stall has recorded of `source`. If `net_drawn` is below the device's own sum, a sale was refunded.
-    pub fn query_source(&mut self, now: Instant, source: PaymentSource) {
-        self.add_inquiry(now, Question::Source(source.compute_fingerprint(&self.group), source), false);
+    /// Asks what the stall has recorded of `source`, whose secret key is `key`. If `net_drawn` is below the device's own
+    /// sum, a sale was refunded.
+    pub fn query_source(&mut self, now: Instant, source: PaymentSource, key: &SecretKey) {
+        self.add_inquiry(now, Question::Source(SourceQuery::sign(&self.group, source, key)), false);
     }
 
     /// Asks whether any device of the customer's key has a result for the purchase `id`.

@@ -3,9 +3,9 @@
 use std::ops::{Range, RangeBounds};
 
 use huddle_types::{
-    Amount, BearerTicket, Currency, Genesis, Item, Name, PaymentSource, Position, PurchaseTag, ResultShare, SaleDraw,
-    SaleReceipt, SaleRequest, SaleResult, SaleTerms, SealedResult, SecretKey, SourceGrant, TopUp, VendorIdentity,
-    VoterKeys,
+    Amount, BearerTicket, Currency, Genesis, IndexMark, Item, Name, PaymentSource, Position, PurchaseTag, ResultShare,
+    SaleDraw, SaleReceipt, SaleRequest, SaleResult, SaleTerms, SealedResult, SecretKey, SourceGrant, TopUp,
+    VendorIdentity, VoterKeys,
 };
 
 use crate::Statement;
@@ -113,7 +113,8 @@ impl TestGroup {
     /// Returns the receipt in which every voter gives `request` this `result`, whatever the ledger says.
     pub fn sign_sale_receipt(&self, request: &SaleRequest, result: SaleResult) -> SaleReceipt {
         let (genesis, group, roster) = (self.ledger.genesis().clone(), self.ledger.group(), self.ledger.roster());
-        let (voters, mark) = (VoterKeys::from(roster), self.ledger.sales().head().into());
+        let (voters, mark) =
+            (VoterKeys::from(roster), IndexMark { length: self.ledger.sales().head().length, salt: [0; 8] });
         let results = vec![SealedResult::seal(&request.terms.compute_sale_id(group), &mark, &result)];
         let sign_share = |account| ResultShare::sign(group, &voters, mark, 0, results.clone(), &derive_key(account));
         let shares = roster.voters.iter().filter_map(|voter| sign_share(voter.account)).collect();

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Amount, Certificate, Genesis, GroupId, Hash, IndexHead, Position, PublicKey, PurchaseId, Rejection, Roster, SaleId,
-    SaleRequest, SecretKey, Signature, SourceFingerprint, Verifier, codec, get_quorum,
+    SaleRequest, SecretKey, Signature, Verifier, codec, get_quorum,
 };
 
 /// The final result of a [`SaleRequest`]. Only `refunded` ever changes, and it never falls.
@@ -102,24 +102,29 @@ impl ResultSubject for PublicKey {
     const KIND: u8 = 3;
 }
 
-impl ResultSubject for SourceFingerprint {
+/// The subject is a source's signature over its query, which only its holder can make.
+impl ResultSubject for Signature {
     type Answer = SourceStatus;
     const KIND: u8 = 2;
 }
 
-/// The sales index from which a voter answers, in short form.
+/// What all answers of one share are sealed with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexMark {
-    /// [`IndexHead::length`].
+    /// The length of the sales index from which the voter answers.
     pub length: u32,
-    /// A prefix of [`IndexHead::hash`]. A customer cannot predict it, and so cannot search for two requests whose
-    /// sealed results collide.
-    pub hash_prefix: [u8; 8],
+    /// Nobody but the voter can predict it, so a customer cannot search for two answers whose sealed forms collide.
+    #[serde(alias = "hash_prefix")]
+    pub salt: [u8; 8],
 }
 
-impl From<IndexHead> for IndexMark {
-    fn from(head: IndexHead) -> Self {
-        Self { length: head.length, hash_prefix: head.hash.truncate() }
+impl IndexMark {
+    /// Returns the mark of the share in which the voter with `key` answers `subjects` from the index with `head`.
+    pub fn derive(key: &SecretKey, head: IndexHead, subjects: &impl Serialize) -> Self {
+        Self {
+            length: head.length,
+            salt: Hash::compute("huddle/share-salt", &(key.to_seed(), head, subjects)).truncate(),
+        }
     }
 }
 
@@ -199,7 +204,7 @@ impl VoterKeys {
 pub struct ResultShare {
     /// The signer's index in the [`VoterKeys`] of its roster.
     pub signer_index: u8,
-    /// The signer's sales index, which holds every record that `results` name.
+    /// Names the signer's sales index, which holds every record that `results` name.
     pub mark: IndexMark,
     /// The signer's reading of the group's clock.
     pub clock_s: u32,

@@ -63,7 +63,7 @@ fn share_opens_only_for_its_subject_and_verifies_only_for_its_roster() {
     let genesis = create_stall();
     let (group, mut roster) = (genesis.compute_group_id(), genesis.get_initial_roster());
     let (voters, id) = (VoterKeys::from(&roster), sign_request(&group).terms.compute_sale_id(&group));
-    let mark = IndexMark::from(IndexHead { length: 10_000, hash: Hash([7; 32]) });
+    let mark = IndexMark::derive(&create_key(3), IndexHead { length: 10_000, hash: Hash([7; 32]) }, &id);
     let result = SaleResult::Applied { position: 10_000, refunded: 0 };
     let results = vec![SealedResult::seal(&id, &mark, &result)];
     let share = ResultShare::sign(&group, &voters, mark, 3600, results, &create_key(3)).unwrap();

@@ -14,8 +14,8 @@ use huddle_customer::{PRESENCE_TIMEOUT, StallSecret};
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
-    Destination, Event, EventId, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId, SaleRequest, SecretKey,
-    StallCode, VoterKeys, codec,
+    Destination, DirectVerifier, Event, EventId, GroupKey, IndexEntry, Instant, Item, Medium, PeerId, SaleId,
+    SaleRequest, SecretKey, StallCode, VoterKeys, codec,
 };
 
 use self::opens::OpenQueue;
@@ -199,7 +199,9 @@ impl Till {
             pending.customer = Some(customer);
             return None;
         }
-        self.shares.request_answer(subject, None, customer);
+        if !matches!(subject, Subject::Source(query) if !query.verify(ledger.group(), &DirectVerifier)) {
+            self.shares.request_answer(subject, None, customer);
+        }
         None
     }
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use huddle_customer::frame::Subject;
 use huddle_ledger::Ledger;
-use huddle_types::{Destination, IndexMark, Instant, ResultShare, SaleTerms, SealedResult, VoterKeys};
+use huddle_types::{
+    Destination, IndexHead, IndexMark, Instant, ResultShare, ResultSubject, SaleTerms, SealedResult, VoterKeys,
+};
 
 use super::Context;
 
@@ -18,11 +20,18 @@ const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_SHARE_RESULTS: usize = 40;
 const MAX_QUESTION_COUNT: usize = 512;
 
+/// Seals one answer with the mark of its share.
+type Answer = Box<dyn Fn(&IndexMark) -> SealedResult + Send + Sync>;
+
+fn bind_answer<S: ResultSubject<Answer: Send + Sync> + Send + Sync + 'static>(subject: S, answer: S::Answer) -> Answer {
+    Box::new(move |mark| SealedResult::seal(&subject, mark, &answer))
+}
+
 /// The answers that one state of the ledger gives.
 struct Answers {
-    mark: IndexMark,
+    head: IndexHead,
     voters: VoterKeys,
-    results: Vec<(Subject, Option<SealedResult>)>,
+    results: Vec<(Subject, Option<Answer>)>,
 }
 
 #[derive(Default)]
@@ -46,20 +55,25 @@ impl ShareQueue {
     }
 
     fn read_answers(&self, ledger: &Ledger) -> Option<Answers> {
-        let (sales, mark) = (ledger.sales(), IndexMark::from(ledger.sales().head()));
-        let seal_answer = |subject: &Subject, terms: Option<&SaleTerms>| match subject {
-            Subject::Sale(id) => {
-                let result = terms.map_or_else(|| sales.find_request(id), |terms| ledger.find_sale_result(terms));
-                Some(SealedResult::seal(id, &mark, &result?))
-            }
-            Subject::Purchase(id) => Some(SealedResult::seal(id, &mark, &sales.find_purchase(id))),
-            Subject::Account(key) => Some(SealedResult::seal(key, &mark, &ledger.find_account_id(key).is_some())),
-            Subject::Source(source) => Some(SealedResult::seal(source, &mark, &sales.get_source_status(source))),
+        let sales = ledger.sales();
+        let read_answer = |subject: Subject, terms: Option<&SaleTerms>| {
+            Some(match subject {
+                Subject::Sale(id) => bind_answer(
+                    id,
+                    terms.map_or_else(|| sales.find_request(&id), |terms| ledger.find_sale_result(terms))?,
+                ),
+                Subject::Purchase(id) => bind_answer(id, sales.find_purchase(&id)),
+                Subject::Account(key) => bind_answer(key, ledger.find_account_id(&key).is_some()),
+                Subject::Source(query) => bind_answer(
+                    query.signature,
+                    sales.get_source_status(&query.source.compute_fingerprint(ledger.group())),
+                ),
+            })
         };
         let results =
-            self.questions.iter().map(|(subject, (terms, _))| (*subject, seal_answer(subject, terms.as_ref())));
+            self.questions.iter().map(|(&subject, (terms, _))| (subject, read_answer(subject, terms.as_ref())));
         (!self.questions.is_empty()).then(|| Answers {
-            mark,
+            head: sales.head(),
             voters: ledger.roster().into(),
             results: results.collect(),
         })
@@ -79,19 +93,22 @@ impl ShareQueue {
         }
         let durable = self.durable.take();
         let answers = if context.is_durable { self.read_answers(context.ledger) } else { durable };
-        let Some(Answers { mark, voters, results }) = answers else { return Vec::new() };
+        let Some(Answers { head, voters, results }) = answers else { return Vec::new() };
         self.next_share_at =
             context.now + MAX_SHARE_INTERVAL.min(SHARE_INTERVAL_PER_VOTER * voters.as_slice().len() as u32);
-        let mut batches: Vec<(Destination, Vec<SealedResult>)> = Vec::new();
+        let mut batches: Vec<(Destination, Vec<(Subject, Answer)>)> = Vec::new();
         for (subject, result) in results {
             let (Some((_, customer)), Some(result)) = (self.questions.remove(&subject), result) else { continue };
             match batches.iter_mut().find(|(each, batch)| *each == customer && batch.len() < MAX_SHARE_RESULTS) {
-                Some((_, batch)) => batch.push(result),
-                None => batches.push((customer, vec![result])),
+                Some((_, batch)) => batch.push((subject, result)),
+                None => batches.push((customer, vec![(subject, result)])),
             }
         }
         let (group, clock_s) = (context.ledger.group(), context.clock_s.unwrap_or(context.ledger.get_block_clock_s()));
-        let sign_batch = |(customer, results)| {
+        let sign_batch = |(customer, batch): (Destination, Vec<(Subject, Answer)>)| {
+            let mark =
+                IndexMark::derive(context.secret_key, head, &Vec::from_iter(batch.iter().map(|(subject, _)| subject)));
+            let results = batch.iter().map(|(_, seal)| seal(&mark)).collect();
             Some((customer, ResultShare::sign(group, &voters, mark, clock_s, results, context.secret_key)?))
         };
         batches.into_iter().filter_map(sign_batch).collect()

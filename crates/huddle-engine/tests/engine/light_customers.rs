@@ -2,16 +2,19 @@
 
 mod staff;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use huddle_customer::frame::Frame;
 use huddle_customer::{Output, StallState, TrustedRoster, Visit, VisitConfig};
 use huddle_engine::{Config, Engine, NewGroup, Phase, Request};
+use huddle_link::{CustomerInput, CustomerLink};
 use huddle_store::MemoryDisk;
 use huddle_types::{
     BearerTicket, Currency, Destination, DirectVerifier, Hash, KeySeed, Medium, PeerId, PurchaseTag, Rejection,
-    SaleDraw, SaleReceipt, SaleRequest, SaleResult, SaleTerms, SecretKey, StallCode, TicketRevocation, Transmit,
-    VendorIdentity,
+    ResultShare, SaleDraw, SaleReceipt, SaleRequest, SaleResult, SaleTerms, SecretKey, StallCode, TicketRevocation,
+    Transmit, VendorIdentity, codec,
 };
 
 use crate::network::{Network, derive_key};
@@ -255,6 +258,16 @@ impl Stall {
         self.sent.iter().filter(|(source, _)| is_counted(*source)).count()
     }
 
+    fn list_sent_shares(&self) -> Vec<ResultShare> {
+        let mut link = CustomerLink::new(&self.code.genesis.compute_group_id(), self.max_payload_bytes, 0).unwrap();
+        let find_share = |(source, sent): &(usize, Transmit)| {
+            let input = link.handle_datagram(self.network.now, PeerId(*source as u64), &sent.payload);
+            let CustomerInput::Frame(frame) = input else { return None };
+            if let Ok(Frame::Share(share)) = codec::decode(&frame) { Some(share) } else { None }
+        };
+        self.sent.iter().filter_map(find_share).collect()
+    }
+
     fn restart_till(&mut self, disk: crate::network::Disk) {
         let others = self.network.devices.split_off(1);
         self.network.devices.clear();
@@ -424,7 +437,7 @@ fn next_visit_learns_of_a_refund() {
     stall.run_for(Duration::from_secs(5));
 
     let now = stall.network.now;
-    stall.start_visit().query_source(now, request.terms.draws[0].source);
+    stall.start_visit().query_source(now, request.terms.draws[0].source, &issue_ticket(0).seed.to_secret_key());
     let Output::SourceStatus { status, .. } = stall.wait_for(|stall| stall.outputs.pop()) else { panic!() };
     assert_eq!((status.next_offset, status.net_drawn), (100, 70));
     stall.resume_request(&request);
@@ -444,6 +457,40 @@ fn query_for_refunds_stops_once_the_stall_has_been_silent_for_10_s() {
     stall.get_visit().query_refunds(now, request);
     stall.run_for(Duration::from_secs(15));
     assert_eq!(stall.get_visit().poll_timeout(), None);
+}
+
+/// Bug 1322: the ticket's public key, which every stall learns, was enough.
+#[test]
+fn only_the_holder_of_a_ticket_can_ask_what_a_stall_has_drawn() {
+    let mut stall = Stall::open(1);
+    let source = stall.complete_purchase(0, 100).terms.draws[0].source;
+    let now = stall.network.now;
+    stall.start_visit().query_source(now, source, &issue_ticket(1).seed.to_secret_key());
+    stall.sent.clear();
+    stall.run_for(Duration::from_secs(5));
+    assert_eq!(stall.list_sent_shares(), []);
+
+    let now = stall.network.now;
+    stall.start_visit().query_source(now, source, &issue_ticket(0).seed.to_secret_key());
+    assert!(matches!(stall.wait_for(|stall| stall.outputs.pop()), Output::SourceStatus { .. }));
+    assert_ne!(stall.list_sent_shares(), []);
+}
+
+/// Bug 1321: the salt was a prefix of the index's hash, which a customer of an idle stall knows.
+#[test]
+fn shares_of_an_idle_stall_have_another_salt_for_each_voter_and_question() {
+    let mut stall = Stall::open(4);
+    let requests = [0, 1].map(|index| stall.complete_purchase(index, 100));
+    stall.run_for(Duration::from_secs(2));
+    stall.sent.clear();
+    for request in &requests {
+        stall.resume_request(request);
+        stall.wait_for_result();
+        stall.run_for(Duration::from_secs(1));
+    }
+    let shares = stall.list_sent_shares();
+    assert_eq!(BTreeSet::from_iter(shares.iter().map(|share| share.mark.length)), [2].into());
+    assert_eq!(BTreeSet::from_iter(shares.iter().map(|share| share.mark.salt)).len(), 8);
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub(super) const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 struct Refresh {
     /// The sources whose status is outstanding.
     sources: BTreeSet<PaymentSource>,
+    /// Those that are yet to be asked for, because the tickets' keys cannot be read while the tables are locked.
+    unsigned_sources: Vec<PaymentSource>,
     /// For each source with a refund: what the stall says is paid, and the position below which sales are yet to be asked.
     searches: BTreeMap<PaymentSource, (SourceStatus, Position)>,
     /// The sales whose refunds are outstanding.
@@ -123,10 +125,34 @@ impl Exchange {
     pub fn start_refresh(&mut self, now: Instant, purchases: &StallPurchases) {
         let paid = purchases.source_uses.iter().filter(|(_, used)| used.paid > 0).map(|(&source, _)| source);
         for source in paid.chain(purchases.top_ups.values().map(|record| record.top_up.to_source().0)) {
-            self.refresh.get_or_insert_default().sources.insert(source);
-            self.visit.query_source(now, source);
+            let refresh = self.refresh.get_or_insert_default();
+            refresh.sources.insert(source);
+            refresh.unsigned_sources.push(source);
         }
         self.refreshed_at = Some(now);
+    }
+
+    fn sign_source_queries(&mut self, context: &Context, now: Instant) {
+        let Some(mut refresh) = self.refresh.take_if(|refresh| !refresh.unsigned_sources.is_empty()) else { return };
+        let tickets = context.tickets.list_tickets();
+        for source in refresh.unsigned_sources.drain(..) {
+            let key = match source {
+                PaymentSource::Ticket(key) => tickets
+                    .iter()
+                    .find(|held| held.bearer.ticket.key == key)
+                    .map(|held| held.bearer.seed.to_secret_key()),
+                PaymentSource::TopUp { .. } => Some(context.secret_key.clone()),
+            };
+            match key {
+                Some(key) => self.visit.query_source(now, source, &key),
+                // A restore has removed the ticket's secret. A sum of 0 makes the search ask for each of its sales.
+                None => {
+                    refresh.sources.remove(&source);
+                    refresh.searches.insert(source, (SourceStatus::default(), Position::MAX));
+                }
+            }
+        }
+        self.continue_refresh(now, refresh, context.store.lock_tables().customer.get_purchases(self.group_id));
     }
 
     /// Asks the stall whether another device of the key has a result for each of `records`, which are sorted by age.
@@ -201,6 +227,7 @@ impl Exchange {
         self.lapse_at = unsigned.map(|record| now + get_remaining_time(record, now_ms)).min();
         drop(tables);
         self.visit.set_waiting(now, self.lapse_at.is_some());
+        self.sign_source_queries(context, now);
         if has_changed {
             self.used_at = now;
         }
