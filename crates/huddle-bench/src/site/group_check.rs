@@ -20,8 +20,12 @@ pub(super) struct GroupReport {
     pub index: usize,
     pub kind: GroupKind,
     pub member_count: usize,
-    /// Whether a shard with one of its members, or with its emulator, was lost or restarted.
+    /// Whether a shard with one of its members, or with its emulator, was lost, restarted or partitioned.
     pub is_disrupted: bool,
+    /// Whether a member exported a closing statement.
+    pub is_closed: bool,
+    /// The number of honest members in each phase at the end. Those of a lost shard are missing.
+    pub final_phases: BTreeMap<String, usize>,
     pub scheduled_count: usize,
     pub accepted_count: usize,
     pub final_count: usize,
@@ -73,6 +77,8 @@ impl<'a> GroupCheck<'a> {
             kind: group.kind,
             member_count: group.members.len(),
             is_disrupted,
+            is_closed: closing.is_some(),
+            final_phases: self.count_final_phases(),
             scheduled_count: schedule.transfers.len(),
             accepted_count: self.members.iter().map(|member| member.accepted_count).sum(),
             final_count: self
@@ -88,6 +94,15 @@ impl<'a> GroupCheck<'a> {
             latency_ms: summarize(&latencies_us),
             latency_ms_by_window: windows_us.iter().filter(|_| group.kind == GroupKind::Peak).map(summarize).collect(),
         }
+    }
+
+    fn count_final_phases(&self) -> BTreeMap<String, usize> {
+        let (customers, mut counts) = (&self.plan.groups[self.index].customers, BTreeMap::new());
+        for member in self.members.iter().filter(|member| !customers.contains(&member.device)) {
+            let phase = member.audit.as_ref().map_or("Stopped".to_owned(), |audit| format!("{:?}", audit.phase));
+            *counts.entry(phase).or_default() += 1;
+        }
+        counts
     }
 
     fn add_violation(&mut self, member: &MemberResult, description: &str) {

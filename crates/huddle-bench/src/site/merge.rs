@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
@@ -30,6 +30,7 @@ pub struct SiteReport {
     unfinished_transfers: Vec<String>,
     /// Over the transfers and purchases of all groups that are not disrupted.
     latency_ms: Distribution,
+    latency_ms_by_kind: BTreeMap<GroupKind, Distribution>,
     device_count: usize,
     /// The shards that wrote no result.
     missing_shards: Vec<usize>,
@@ -47,8 +48,8 @@ pub struct SiteReport {
 }
 
 /// Reads the shard results at or below `paths`, checks them, and settles the site with `huddle_program`. Shards without a
-/// result count as lost.
-pub fn merge_results(paths: &[PathBuf], huddle_program: &Path) -> Result<SiteReport> {
+/// result count as lost. Their groups are disrupted, as are those of restarted shards and of `partitioned_shards`.
+pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_program: &Path) -> Result<SiteReport> {
     let (mut run, mut shards, mut members) = (None, BTreeMap::new(), BTreeMap::<usize, Vec<MemberResult>>::new());
     let (mut report, mut customers) = (SiteReport::default(), Vec::new());
     for entry in paths.iter().flat_map(WalkDir::new) {
@@ -65,10 +66,13 @@ pub fn merge_results(paths: &[PathBuf], huddle_program: &Path) -> Result<SiteRep
     let RunParameters { scenario, shard_count, .. } =
         run.with_context(|| format!("found no *{RESULT_FILE_SUFFIX} file"))?;
     scenario.validate()?;
+    if let Some(index) = partitioned_shards.iter().find(|&&index| index >= shard_count) {
+        bail!("--partitioned names shard {index}, but the run has {shard_count} shards");
+    }
     let plan = Plan::new(scenario);
     let placement = Placement::new(&plan, shard_count);
     let mut evidence = report.check_groups(&plan, &placement, &members, |shard| {
-        shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
+        partitioned_shards.contains(&shard) || shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
     });
     report.check_customers(customers, &mut evidence);
     let huddle_program = crate::process::prepare_launcher(huddle_program)?;
@@ -109,14 +113,19 @@ impl SiteReport {
             let mut check = GroupCheck::new(plan, index, members.get(&index).map_or(&[], Vec::as_slice));
             (check.run_checks(locations.any(|location| is_disrupted(location.shard))), check)
         });
-        let (mut evidence, mut latencies_us) = (Evidence { is_complete: true, ..Evidence::default() }, Vec::new());
+        let (mut evidence, mut latencies_us) =
+            (Evidence { is_complete: true, ..Evidence::default() }, BTreeMap::<_, Vec<_>>::new());
         let mut uncertain_customers = BTreeSet::new();
         for (group, check) in checks.collect::<Vec<_>>() {
             let results = members.get(&group.index).map_or(&[][..], Vec::as_slice);
             let is_customer = |result: &&MemberResult| plan.groups[group.index].customers.contains(&result.device);
             for result in results {
-                self.record_member(result, is_customer(&result));
+                let describe = |index| format!("group {}, device {}: transfer {index}", group.index, result.device);
+                self.unfinished_transfers.extend(result.unfinished_transfers.iter().map(describe));
                 evidence.files.extend(result.audit.as_ref().and_then(|audit| audit.statement.clone()));
+            }
+            for (phase, count) in &group.final_phases {
+                *self.final_phases.entry(phase.clone()).or_default() += count;
             }
             let closing = check.find_closing_statement();
             evidence.is_complete &=
@@ -138,23 +147,18 @@ impl SiteReport {
                 uncertain_customers
                     .extend((!is_observed || !result.unfinished_transfers.is_empty()).then_some(result.device));
             }
-            latencies_us.extend(check.latencies_us.into_iter().filter(|_| !group.is_disrupted));
+            latencies_us
+                .entry(group.kind)
+                .or_default()
+                .extend(check.latencies_us.into_iter().filter(|_| !group.is_disrupted));
             self.violations.extend(check.violations);
             self.groups.push(group);
         }
         evidence.spending.retain(|device, _| !uncertain_customers.contains(device));
-        self.latency_ms = Distribution::from_micros(latencies_us.into_iter());
+        self.latency_ms = Distribution::from_micros(latencies_us.values().flatten().copied());
+        let by_kind = latencies_us.into_iter().map(|(kind, each)| (kind, Distribution::from_micros(each.into_iter())));
+        self.latency_ms_by_kind = by_kind.collect();
         evidence
-    }
-
-    fn record_member(&mut self, result: &MemberResult, is_customer: bool) {
-        let MemberResult { group, device, audit, unfinished_transfers, .. } = result;
-        let describe = |index| format!("group {group}, device {device}: transfer {index}");
-        self.unfinished_transfers.extend(unfinished_transfers.iter().map(describe));
-        if !is_customer {
-            let phase = audit.as_ref().map_or("Stopped".to_owned(), |audit| format!("{:?}", audit.phase));
-            *self.final_phases.entry(phase).or_default() += 1;
-        }
     }
 
     fn check_customers(&mut self, customers: Vec<CustomerResult>, evidence: &mut Evidence) {
@@ -181,7 +185,7 @@ impl SiteReport {
         writeln!(
             formatter,
             "{}{} groups: count={} scheduled={} accepted={} final={} members={} reconciled={} expelled={} \
-             group_p99_ms: median={:.0} p99={:.0} max={:.0}",
+             closed={} group_p99_ms: median={:.0} p99={:.0} max={:.0}",
             if is_disrupted { "disrupted " } else { "" },
             format!("{kind:?}").to_lowercase(),
             sum_counts(|_| 1),
@@ -191,6 +195,7 @@ impl SiteReport {
             sum_counts(|group| group.member_count),
             sum_counts(|group| group.reconciled_count),
             sum_counts(|group| group.expelled_count),
+            sum_counts(|group| group.is_closed.into()),
             p99_ms.p50,
             p99_ms.p99,
             p99_ms.max,
@@ -241,6 +246,9 @@ impl fmt::Display for SiteReport {
         }
         let Distribution { count, p50, p99, max } = self.latency_ms;
         writeln!(formatter, "undisrupted latency_ms: count={count} p50={p50:.0} p99={p99:.0} max={max:.0}")?;
+        for (kind, Distribution { count, p50, p99, max }) in &self.latency_ms_by_kind {
+            writeln!(formatter, "  {kind:?}: count={count} p50={p50:.0} p99={p99:.0} max={max:.0}")?;
+        }
         if !self.baseline_p99_percent.is_empty() {
             writeln!(formatter, "p99 in percent of the baseline, by group: {:?}", self.baseline_p99_percent)?;
         }
@@ -255,6 +263,13 @@ impl fmt::Display for SiteReport {
              deposited={deposited} drawn={drawn} owed={owed} \
              compared: vendors={vendor_count} tickets={ticket_count} kitties={kitty_count}"
         )?;
+        for group in self.groups.iter().filter(|group| !group.is_closed).take(MAX_DISPLAYED_COUNT) {
+            let GroupReport { index, member_count, final_phases, .. } = group;
+            writeln!(
+                formatter,
+                "no closing statement: group {index} of {member_count} members, with {final_phases:?}"
+            )?;
+        }
         for transfer in self.unfinished_transfers.iter().take(MAX_DISPLAYED_COUNT) {
             writeln!(formatter, "accepted and never final: {transfer}")?;
         }

@@ -22,7 +22,7 @@ pub(super) struct Plan {
     pub devices: Vec<DevicePlan>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum GroupKind {
     /// A full group at peak load, whose members pay each other from the issuer's top-ups.

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::credentials::{TICKET_VALUE, TOP_UP_AMOUNT};
 use super::plan::{GroupKind, Plan};
 
-/// The exit status with which `huddle settle` says that something is missing.
 /// The staff sign it only in their audits, which follow the load.
 pub(super) const CHALLENGE: Challenge = Challenge([0; 10]);
+/// The exit status with which `huddle settle` says that something is missing.
 const INCOMPLETE_STATUS: i32 = 3;
 
 /// What the shards have collected and observed.

@@ -78,6 +78,10 @@ fn site_settles_and_merge_detects_altered_or_missing_results() {
     let (exit_code, text) = merge_results(directory, &["results/0.shard.json.gz"]);
     assert!(exit_code == Some(0) && text.contains("missing=[1]") && text.contains("disrupted"), "{text}");
 
+    let (exit_code, text) = merge_results(directory, &["results", "--partitioned", "1"]);
+    assert!(exit_code == Some(0) && text.contains("undisrupted latency_ms: count=0 "), "{text}");
+    assert_eq!(merge_results(directory, &["results", "--partitioned", "2"]).0, Some(2));
+
     for (pointer, value, expected_exit_code, expected_text) in [
         ("/members/0/balance", json!(1), 1, "P1: its entries sum to 1,"),
         ("/members/0/audit/head/root", json!("00".repeat(32)), 1, "P2: its log differs"),
