@@ -132,3 +132,10 @@ p99 of 8.4 s. The same with real processes on 4 contended cores closed both grou
 blocks in 50 s, and 26 members had not seen the closing when the overtime ended. The guess that the saturation guard had
 lowered the channel estimate was wrong: the estimate stayed right while the period doubled to 1.1 s. The many-machine run
 was not repeated.
+
+## The full size with 20 groups per channel
+
+**Questions that one machine cannot answer.** Do 60,000 processes with stalls, sleepers and contention close and settle, with a
+machine destroyed, a power loss and a partition under load? Is the p99 of the undisrupted payments under 3 s? The run needs about
+1,000 GB of memory. Two smaller runs come first: 2,000 nodes on one idle machine of 32 cores give the CPU time per node, and a few
+machines with the same faults check the commands and the size of the results.
