@@ -118,6 +118,11 @@ impl SaleBook {
         }
     }
 
+    /// Iterates over the signed requests in the files.
+    pub fn iter_requests(&self) -> impl Iterator<Item = &SaleRequest> {
+        self.requests.values()
+    }
+
     /// Removes the proof that the stall's voters signed contradicting results, if there is one.
     pub fn take_conflict(&mut self) -> Option<SaleConflict> {
         self.conflict.take()

@@ -28,6 +28,8 @@ pub struct GroupSettlement {
     pub currency: Currency,
     /// False if the group may have ordered more since.
     pub is_closed: bool,
+    /// The number of entries in the statement.
+    pub log_length: u64,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -155,6 +157,7 @@ impl GroupSettlement {
             vendor: genesis.extension.vendor.as_ref().map(|proof| proof.key),
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
+            log_length: statement.log().length(),
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,

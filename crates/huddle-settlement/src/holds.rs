@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{Fingerprint, GroupId};
-use rayon::iter::{IntoParallelRefMutIterator, ParallelIterator};
+use huddle_types::{Fingerprint, GroupId, PublicKey};
+use rayon::iter::{IntoParallelRefIterator, ParallelExtend, ParallelIterator};
 use serde::Serialize;
 
 use crate::{IssuerSettlement, Terms, TicketAmounts, TicketSettlement};
@@ -20,15 +20,52 @@ pub enum TicketHold {
     BlockedAt(GroupId),
 }
 
-/// Moves the leftover of each ticket of `book` that has a [`TicketHold`] to its reserved value. `blocks_by_stall` has the
-/// fingerprints of the tickets that each accepted stall has blocked.
+/// The tickets that one stall has blocked.
+pub(crate) struct StallBlocks {
+    pub fingerprints: BTreeSet<Fingerprint>,
+    /// The keys that its staff have attested, which usually include those of `fingerprints`.
+    pub attested_keys: BTreeSet<PublicKey>,
+}
+
+/// Returns the first stall that has blocked each of the tickets of `book`, and possibly further keys.
+///
+/// A fingerprint depends on the stall, so a search hashes each ticket for each stall. The likely keys are tried first.
+fn find_blocking_stalls(
+    book: &IssuerSettlement,
+    blocks_by_stall: &BTreeMap<GroupId, StallBlocks>,
+) -> BTreeMap<PublicKey, GroupId> {
+    let proven_keys =
+        Vec::from_iter(book.tickets.iter().filter(|ticket| ticket.proof.is_some()).map(|ticket| ticket.key));
+    let mut stalls_by_key = BTreeMap::new();
+    for (group, blocks) in blocks_by_stall {
+        let compute_fingerprint = |key: &PublicKey| Fingerprint::compute(group, &key.0);
+        let mut unexplained = blocks.fingerprints.clone();
+        let mut keys = Vec::new();
+        for key in blocks.attested_keys.iter().chain(&proven_keys).chain(stalls_by_key.keys()) {
+            if unexplained.is_empty() {
+                break;
+            }
+            keys.extend(unexplained.remove(&compute_fingerprint(key)).then_some(*key));
+        }
+        if !unexplained.is_empty() {
+            let ticket_keys = book.tickets.par_iter().map(|ticket| ticket.key);
+            keys.par_extend(ticket_keys.filter(|key| unexplained.contains(&compute_fingerprint(key))));
+        }
+        keys.into_iter().for_each(|key| _ = stalls_by_key.entry(key).or_insert(*group));
+    }
+    stalls_by_key
+}
+
+/// Moves the leftover of each ticket of `book` that has a [`TicketHold`] to its reserved value. `blocks_by_stall` has
+/// each accepted stall.
 pub(crate) fn hold_leftovers(
     book: &mut IssuerSettlement,
-    blocks_by_stall: &BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+    blocks_by_stall: &BTreeMap<GroupId, StallBlocks>,
     terms: &Terms,
 ) {
     let listed =
         BTreeSet::from_iter(terms.issued_tickets.iter().map(|each| (each.key, &each.currency, each.value.into())));
+    let stalls_by_key = find_blocking_stalls(book, blocks_by_stall);
     let find_hold = |ticket: &TicketSettlement| {
         if !listed.is_empty() && !listed.contains(&(ticket.key, &book.currency, ticket.amounts.value)) {
             return Some(TicketHold::Unlisted);
@@ -40,11 +77,9 @@ pub(crate) fn hold_leftovers(
         if terms.blocked_tickets.contains(&ticket.key) {
             return Some(TicketHold::Blocked);
         }
-        let mut stalls = blocks_by_stall.iter().filter(|(_, blocks)| ticket.proof.is_none() && !blocks.is_empty());
-        let stall = stalls.find(|(group, blocks)| blocks.contains(&Fingerprint::compute(group, &ticket.key.0)));
-        stall.map(|(&group, _)| TicketHold::BlockedAt(group))
+        stalls_by_key.get(&ticket.key).filter(|_| ticket.proof.is_none()).map(|&group| TicketHold::BlockedAt(group))
     };
-    book.tickets.par_iter_mut().for_each(|ticket| ticket.hold = find_hold(ticket));
+    book.tickets.iter_mut().for_each(|ticket| ticket.hold = find_hold(ticket));
     for ticket in book.tickets.iter_mut().filter(|ticket| ticket.hold.is_some()) {
         let leftover = ticket.amounts.leftover;
         let change = TicketAmounts { reserved: leftover, leftover: -leftover, ..TicketAmounts::default() };

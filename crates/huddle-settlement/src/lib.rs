@@ -11,6 +11,8 @@ mod files;
 mod group;
 mod holds;
 mod issuer;
+mod lookup;
+mod payouts;
 mod remainder;
 mod selection;
 mod vendors;
@@ -33,6 +35,10 @@ pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
 pub use holds::TicketHold;
 pub use huddle_ledger::{MAX_FILE_BYTES, Payment};
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
+pub use lookup::{TicketUse, list_ticket_uses};
+pub use payouts::{
+    CommissionRate, Payee, PayeeKind, PayoutBatch, PayoutError, PayoutJournal, PayoutLine, PayoutOptions,
+};
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};
 pub use vendors::Vendor;
@@ -95,7 +101,7 @@ struct TicketFingerprints {
     /// The tickets and top-ups that paid each stall's sales whose requests are missing.
     missing_sources: BTreeMap<GroupId, BTreeSet<SourceFingerprint>>,
     /// The tickets that each accepted stall has blocked.
-    blocks: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
+    blocks: BTreeMap<GroupId, holds::StallBlocks>,
 }
 
 /// Settles each group at its latest statement.
@@ -129,6 +135,8 @@ fn settle_groups(
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
     let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
     for (group, copies) in copies_by_group {
+        let attestations = copies.iter().filter_map(|copy| copy.get_known_stalls()?.get_attestation());
+        let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
         let name = selection.statement.genesis().name.clone();
         books.add_sale_draws(&selection.statement);
@@ -141,7 +149,8 @@ fn settle_groups(
             fingerprints.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
             fingerprints.missing_sources.insert(group, std::mem::take(&mut selection.unpaid_sales.missing_sources));
             if stalls.is_accepted(&group, terms) {
-                fingerprints.blocks.insert(group, selection.statement.get_blocked_tickets().clone());
+                let blocked = selection.statement.get_blocked_tickets().clone();
+                fingerprints.blocks.insert(group, holds::StallBlocks { fingerprints: blocked, attested_keys });
                 settlement.stale_sources.extend(selection.stale_since_ms.map(|known_until_ms| StaleSource {
                     id: SourceId::Stall(group),
                     name: name.clone(),

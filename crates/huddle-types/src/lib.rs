@@ -6,6 +6,7 @@ mod byte_array;
 mod abridged;
 mod account;
 mod amount;
+mod block_list;
 mod challenge;
 mod checkpoint;
 pub mod codec;
@@ -20,6 +21,7 @@ pub mod extension;
 mod genesis;
 mod invite;
 mod lineage;
+mod listing;
 mod name;
 mod operation;
 mod payload;
@@ -43,6 +45,7 @@ pub use account::{
     Account, AccountExtension, AccountStatus, ArchivedAccount, Fingerprint, InclusionProof, TicketDraws, TicketReturns,
 };
 pub use amount::{Amount, Balance, Currency, InvalidCurrency, MAX_AMOUNT};
+pub use block_list::{BlockList, BlockSegment, KeyPrefix, get_key_prefix};
 pub use challenge::Challenge;
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
@@ -57,6 +60,7 @@ pub use expense::{CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOr
 pub use genesis::{Genesis, GenesisExtension, GroupVersion, InvalidGenesis};
 pub use invite::{Admission, Credential, Invite, InviteGrant, InviteSecret, KeySeed, RosterPin};
 pub use lineage::{Lineage, LineageId};
+pub use listing::{ListedTicket, ListedVendor};
 pub use name::{NameFingerprint, are_names_confusable, compute_name_fingerprints, fold_name};
 pub use operation::{
     Join, Operation, OriginalPayment, PaymentRequest, Purpose, Share, Split, Transfer, TransferDetails,

@@ -37,6 +37,15 @@ pub fn read_sheet<T>(path: &Path, required_column: &str, parse_sheet: impl FnOnc
     EncodingOption::default().read_sheet(path, required_column, &[], parse_sheet)
 }
 
+/// Returns whether the file at `path` holds `header` and no row, which [`read_sheet`] refuses.
+pub fn is_header_only(path: &Path, header: &[&str]) -> bool {
+    let normalize_text =
+        |text: &str| text.trim_start_matches('\u{feff}').trim().replace([';', '\t'], ",").replace('"', "");
+    // A pipe can be read only once.
+    path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_SECRET_BYTES)
+        && read_file(path).is_ok_and(|content| normalize_text(&String::from_utf8_lossy(&content)) == header.join(","))
+}
+
 #[derive(clap::Args, Default)]
 pub struct EncodingOption {
     /// The code page of a CSV file that is not UTF-8, such as windows-1252, windows-1251 or shift_jis

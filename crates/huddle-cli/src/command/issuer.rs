@@ -1,6 +1,7 @@
 //! The payments operator's commands, which need no node.
 
 pub mod control_totals;
+mod redaction;
 
 use std::path::{Path, PathBuf};
 
@@ -47,7 +48,11 @@ pub enum IssuerCommand {
     },
     Vendor(super::vendor::VendorCommand),
     Block(super::lost_ticket::BlockCommand),
+    BlockList(super::blocks::BlockListCommand),
     Reissue(super::lost_ticket::ReissueCommand),
+    Lookup(super::ticket_lookup::LookupCommand),
+    Redact(redaction::RedactCommand),
+    Batch(super::gate::BatchCommand),
     /// Issue top-ups, each for one account in one group; a CSV file also needs the columns "group" and "account"
     #[command(after_help = "Examples:\n  huddle issuer top-up 20 --group GROUP_ID --account KEY --key issuer.key\n  \
                             huddle issuer top-up --csv cash.csv --output top-ups.csv --key issuer.key")]
@@ -122,7 +127,11 @@ impl IssuerCommand {
                 context.output.print_value(&json!({ "challenge": text }), image + &text)
             }
             Self::Vendor(command) => command.run(context),
+            Self::Lookup(command) => command.run(context),
+            Self::Redact(command) => command.run(context),
+            Self::Batch(command) => command.run(context),
             Self::Block(command) => command.run(context),
+            Self::BlockList(command) => command.run(context),
             Self::Reissue(command) => command.run(context),
             Self::Ticket(options) => Issuer::new(context, options)?.issue_tickets(),
             Self::TopUp { account, options } => Issuer::new(context, options)?.issue_top_ups(account),

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use huddle_settlement::{Remainder, Terms, compute_remainder, read_statements};
-use huddle_types::{BearerTicket, KeySeed, PublicKey, ReplacementTicket, Ticket, TicketRevocation, parse_ticket_text};
+use huddle_settlement::{Remainder, Terms, compute_remainder};
+use huddle_types::{BearerTicket, KeySeed, ListedTicket, PublicKey, ReplacementTicket, Ticket, TicketRevocation};
 use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
@@ -13,8 +13,8 @@ use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
+use super::settle::inputs::{read_all_statements, read_stall_ids, read_vendors};
 use super::settle::staleness::{describe_lost_stall, describe_stale_source};
-use super::settle::{find_statement_files, read_stall_ids, read_vendors};
 use crate::spreadsheet::{COPY_ONLY_LETTER, Sheet, escape_text, is_unambiguous_text};
 
 #[derive(clap::Args)]
@@ -32,9 +32,9 @@ struct LostTicket {
     decisions: DecisionsOption,
 }
 
-fn parse_ticket_key(text: &str) -> Result<PublicKey, &'static str> {
+pub fn parse_ticket_key(text: &str) -> Result<PublicKey, &'static str> {
     (text.trim().parse().ok())
-        .or_else(|| Some(parse_ticket_text(text).ok()?.0.ticket.key))
+        .or_else(|| Some(ListedTicket::parse_any_form(text).ok()?.ticket.key))
         .ok_or("expected the ticket's key (64 hexadecimal digits) or its whole text")
 }
 
@@ -114,16 +114,16 @@ impl ReissueCommand {
                 sheet.header.number == 1,
                 sheet.header.build_error("the file is rewritten, so remove the rows above this header")
             );
-            let tickets = sheet.parse_column("ticket", parse_ticket_text)?;
+            let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
             Ok((sheet, tickets))
         })?;
         let refuse = |cause: &str| build_error("invalid_argument", format!("ticket {lost_key} {cause}"));
-        let row_index = (tickets.iter().position(|(bearer, _)| bearer.ticket.key == lost_key))
+        let row_index = (tickets.iter().position(|listed| listed.ticket.key == lost_key))
             .ok_or_else(|| refuse(&format!("is not in {}", self.tickets_file.display())))?;
-        let lost = &tickets[row_index].0.ticket;
+        let lost = &tickets[row_index].ticket;
         ensure!(lost.issuer == issuer.get_public_key(), refuse("was not issued with --key"));
         if let Some(index) =
-            tickets.iter().position(|(_, revocation)| revocation.as_ref().is_some_and(|each| each.key == lost_key))
+            tickets.iter().position(|listed| listed.revocation.as_ref().is_some_and(|each| each.key == lost_key))
         {
             return Err(refuse(&format!(
                 "was already reissued; row {} holds the replacement",
@@ -194,11 +194,7 @@ impl ReissueCommand {
 
     /// Returns the value of `lost` that no statement shows as drawn.
     fn compute_remainder(&self, lost: &Ticket) -> Result<Remainder> {
-        let (paths, unreadable) = find_statement_files(&self.statements)?;
-        let (statements, refused) = read_statements(&paths, || {});
-        if let Some(file) = unreadable.first().or(refused.first()) {
-            return Err(build_error("invalid_proof", format!("{}: {}", file.path.display(), file.error)));
-        }
+        let statements = read_all_statements(&self.statements)?;
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
         let mut lost_groups = self.lost.select_decision_file().read_decisions()?.lost_stalls;
@@ -217,11 +213,16 @@ fn append_row(sheet: &Sheet, row_index: usize, replacement: &ReplacementTicket) 
     let mut cells = sheet.rows[row_index].cells.clone();
     cells.resize(sheet.header.cells.len(), String::new());
     let Ticket { key, currency, value, .. } = &replacement.bearer.ticket;
-    for (name, text) in [
-        ("amount", currency.format_amount(*value)),
-        ("ticket_key", key.to_string()),
-        ("ticket", replacement.to_string()),
-    ] {
+    // A file without secrets gets none.
+    let ticket_text = if cells.iter().any(|cell| cell.parse::<ListedTicket>().is_ok()) {
+        let (ticket, revocation) = (replacement.bearer.ticket.clone(), Some(replacement.revocation.clone()));
+        ListedTicket { ticket, revocation }.to_string()
+    } else {
+        replacement.to_string()
+    };
+    for (name, text) in
+        [("amount", currency.format_amount(*value)), ("ticket_key", key.to_string()), ("ticket", ticket_text)]
+    {
         if let Some(index) = sheet.find_column(name)? {
             cells[index] = text;
         }

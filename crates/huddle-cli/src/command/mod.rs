@@ -1,9 +1,11 @@
 //! The command line. Each subcommand is a struct of its arguments with a `run` method.
 
+mod blocks;
 mod context;
 mod debts;
 mod files;
 mod format;
+mod gate;
 mod group_selection;
 mod history;
 mod issuer;
@@ -13,6 +15,7 @@ mod membership;
 mod migration;
 mod output;
 mod payment;
+mod payout;
 mod purchases;
 mod query;
 mod service;
@@ -21,6 +24,7 @@ mod stall;
 mod statement;
 mod submission;
 mod ticket;
+mod ticket_lookup;
 mod vendor;
 mod verify;
 
@@ -154,6 +158,9 @@ enum Command {
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
     Settle(settle::SettleCommand),
+    Payout(payout::PayoutCommand),
+    #[command(subcommand)]
+    Gate(gate::GateCommand),
     Proofs(verify::ProofsCommand),
     Verify(verify::VerifyCommand),
     /// Print the OpenAPI document of the HTTP API
@@ -232,6 +239,8 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::RetireDevice => migration::retire_device(context).await,
         Command::Issuer(command) => command.run(context),
         Command::Settle(command) => command.run(context),
+        Command::Payout(command) => command.run(context),
+        Command::Gate(command) => command.run(context),
         Command::Proofs(command) => command.run(context).await,
         Command::Verify(command) => command.run(context),
         Command::Openapi => output::print_line(crate::server::build_openapi_document().to_pretty_json()?),

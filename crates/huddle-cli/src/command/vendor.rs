@@ -14,7 +14,7 @@ use super::issuer::SigningOptions;
 use super::issuer::control_totals::{check_row_count, is_total_word};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Sheet, encode_sheet, escape_text, is_unambiguous_text};
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_unambiguous_text};
 
 const NAME_COLUMN: &str = "name";
 
@@ -36,7 +36,7 @@ pub struct VendorCommand {
     /// With --csv, the number of vendors; a file with another number of rows is refused
     #[arg(long, value_name = "COUNT", requires = "csv")]
     expected_count: Option<usize>,
-    /// With --csv, the file to create, with the columns "name", "vendor_key" and "vendor"
+    /// With --csv, the file to create, with the columns "name", "vendor_key" and "vendor", and the input's others
     #[arg(long = "output", value_name = "FILE", requires = "csv")]
     output_file: Option<PathBuf>,
     /// The most that one payment may draw from tickets, in major units [default: 10,000 minor units]
@@ -57,11 +57,10 @@ impl VendorCommand {
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
             let _lock = lock_parent_directory(output_file);
             check_absent(output_file)?;
-            let names = self
-                .encoding
-                .read_sheet(input_file, NAME_COLUMN, &[], |sheet| parse_names(&sheet, self.expected_count))?;
+            let parse_sheet = |sheet: Sheet| Ok((parse_names(&sheet, self.expected_count)?, sheet));
+            let (names, sheet) = self.encoding.read_sheet(input_file, NAME_COLUMN, &[], parse_sheet)?;
             let identities: Vec<_> = names.into_iter().map(issue).collect();
-            return write_identities(context, output_file, &identities);
+            return write_identities(context, output_file, &identities, &sheet);
         }
         let name = Name::parse_required(self.name.as_deref().unwrap_or_default());
         let identity = issue(name.map_err(|error| build_error("invalid_argument", format!("invalid name: {error}")))?);
@@ -122,10 +121,16 @@ fn is_table_markup(text: &str) -> bool {
     is_rule || is_row_count || text.eq_ignore_ascii_case(NAME_COLUMN)
 }
 
-fn write_identities(context: &Context, output_file: &Path, identities: &[VendorIdentity]) -> Result<()> {
-    let build_row =
-        |each: &VendorIdentity| [escape_text(each.name.as_str()), each.get_key().to_string(), each.to_string()];
-    write_file(output_file, encode_sheet(&[NAME_COLUMN, "vendor_key", "vendor"], identities.iter().map(build_row)))?;
+fn write_identities(context: &Context, output_file: &Path, identities: &[VendorIdentity], sheet: &Sheet) -> Result<()> {
+    let header = [NAME_COLUMN, "vendor_key", "vendor"];
+    let columns = sheet.list_public_columns(&header);
+    let extend_cells = |cells: [String; 3], row: &Row| {
+        Vec::from_iter(cells.into_iter().chain(columns.iter().map(|&index| escape_text(&row.cells[index]))))
+    };
+    let rows = identities.iter().zip(&sheet.rows).map(|(each, row)| {
+        extend_cells([escape_text(each.name.as_str()), each.get_key().to_string(), each.to_string()], row)
+    });
+    write_file(output_file, encode_sheet(&extend_cells(header.map(str::to_owned), &sheet.header), rows))?;
     let text = format!("Issued {} vendor identities to {}.", identities.len(), output_file.display());
     context.output.print_value(&json!({ "row_count": identities.len() }), text)
 }

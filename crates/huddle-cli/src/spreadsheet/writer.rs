@@ -2,12 +2,18 @@
 
 use encoding_rs::WINDOWS_1252;
 
-use super::Sheet;
+use super::{Sheet, is_unambiguous_text};
 
 /// Its byte is "ė" in Windows-1257. Text with it may be copied by [`Sheet::encode_copy`], but not signed.
 pub const COPY_ONLY_LETTER: &str = "ë";
 /// Without it, Excel reads UTF-8 in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The colon of a text form is omitted, because a URL may encode it.
+fn has_secret_text(cell: &str) -> bool {
+    let cell = cell.to_ascii_lowercase();
+    ["huddle-ticket", "huddle-replacement", "huddle-vendor"].iter().any(|prefix| cell.contains(prefix))
+}
 
 fn starts_formula(text: &str) -> bool {
     let text = text.trim_start_matches(|character: char| character.is_whitespace() || character == '"');
@@ -54,6 +60,24 @@ pub fn encode_sheet(
 }
 
 impl Sheet {
+    /// Returns the indices of the named columns that can be copied to a UTF-8 file without secrets, except for
+    /// `skipped_names`. It warns of each column whose text depends on an assumed code page.
+    pub fn list_public_columns(&self, skipped_names: &[&str]) -> Vec<usize> {
+        let is_copied = |&index: &usize| {
+            let name = self.header.cells[index].as_str();
+            let mut cells = [&self.header].into_iter().chain(&self.rows).map(|row| row.cells[index].as_str());
+            if name.is_empty() || skipped_names.contains(&name) || cells.clone().any(has_secret_text) {
+                return false;
+            }
+            let is_ambiguous = self.is_encoding_assumed && cells.any(|cell| !is_unambiguous_text(cell, ""));
+            if is_ambiguous {
+                eprintln!("warning: column {name:?} is not copied, because its text is not UTF-8; pass --encoding");
+            }
+            !is_ambiguous
+        };
+        (0..self.header.cells.len()).filter(is_copied).collect()
+    }
+
     /// Encodes a file with this sheet's cells, which have passed [`Self::check_encoding`], and otherwise only ASCII. It is
     /// UTF-8, unless a letter depends on the assumed code page: then every character keeps the byte that it was read from.
     pub fn encode_copy(

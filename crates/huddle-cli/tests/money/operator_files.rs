@@ -6,19 +6,19 @@ use crate::common::{CommandOutput, Network, Phone};
 use crate::support::{CsvRow, Operator, start_customer};
 
 /// An operator that has listed one ticket of 100.00 and the vendor "Bar", whose till has opened a stall.
-struct Festival {
-    operator: Operator,
-    network: Network,
-    ticket: CsvRow,
-    vendor: CsvRow,
-    till: Phone,
+pub struct Festival {
+    pub operator: Operator,
+    pub network: Network,
+    pub ticket: CsvRow,
+    pub vendor: CsvRow,
+    pub till: Phone,
 }
 
 impl Festival {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let (operator, network) = (Operator::create().await, Network::start().await);
-        operator.write_file("orders.csv", "amount\n100\n");
-        operator.write_file("applications.csv", "name\nBar\n");
+        operator.write_file("orders.csv", "order,amount\n0042,100\n");
+        operator.write_file("applications.csv", "name,IBAN\nBar,DE02 1203\n");
         operator.run_text("issuer ticket --csv orders.csv --output tickets.csv --key issuer.key").await;
         operator.run_text("issuer vendor --csv applications.csv --output vendors.csv --key issuer.key").await;
         std::fs::create_dir(operator.get_path("statements")).unwrap();
@@ -28,64 +28,64 @@ impl Festival {
         festival
     }
 
-    async fn open_stall(&self) -> String {
+    pub async fn open_stall(&self) -> String {
         let status = self.till.run_line(format!("stall open {}", self.vendor["vendor"])).await;
         status["group_id"].as_str().unwrap().to_owned()
     }
 
-    async fn format_purchase(&self, amount: &str) -> String {
+    pub async fn format_purchase(&self, amount: &str) -> String {
         format!("buy {} {amount}", self.till.run_text(&["invite", "--stall"]).await)
     }
 
-    async fn serve_new_customer(&self, name: &'static str, ticket: &str, amount: &str) -> Phone {
+    pub async fn serve_new_customer(&self, name: &'static str, ticket: &str, amount: &str) -> Phone {
         let customer = start_customer(&self.network, name, ticket).await;
         customer.run_line(self.format_purchase(amount).await).await;
         customer
     }
 
-    async fn save_statement(&self, name: &str) {
+    pub async fn save_statement(&self, name: &str) {
         self.save_answer(&self.till, name, &self.operator.challenge_option).await;
     }
 
-    async fn save_answer(&self, staff: &Phone, name: &str, options: &str) {
+    pub async fn save_answer(&self, staff: &Phone, name: &str, options: &str) {
         let path = self.operator.get_path(&format!("statements/{name}.json"));
         staff.run_line(format!("statement {options} --output {}", path.display())).await;
     }
 
-    async fn close_stall(&self, name: &str) {
+    pub async fn close_stall(&self, name: &str) {
         self.till.run_line("dissolve").await;
         self.save_statement(name).await;
     }
 
     /// Settles an event that ended before every statement was saved.
-    async fn run_settle(&self, options: &str) -> CommandOutput {
+    pub async fn run_settle(&self, options: &str) -> CommandOutput {
         self.run_plain_settle(&format!("{} {options}", self.operator.challenge_option)).await
     }
 
-    async fn run_plain_settle(&self, options: &str) -> CommandOutput {
+    pub async fn run_plain_settle(&self, options: &str) -> CommandOutput {
         let terms = format!("--issuer {} --tickets tickets.csv --vendors vendors.csv", self.operator.issuer);
         self.operator.run_command(format!("settle statements {terms} {options}")).await
     }
 
-    async fn run_reissue(&self, options: &str) -> CommandOutput {
+    pub async fn run_reissue(&self, options: &str) -> CommandOutput {
         let files = "--key issuer.key --tickets tickets.csv --vendors vendors.csv --statements statements";
         self.operator
             .run_command(format!("issuer reissue {} {files} --json {options}", self.ticket["ticket_key"]))
             .await
     }
 
-    async fn issue_block(&self, options: &str) -> String {
+    pub async fn issue_block(&self, options: &str) -> String {
         self.operator.run_text(format!("issuer block {} --key issuer.key {options}", self.ticket["ticket_key"])).await
     }
 }
 
 /// Returns the totals `owed`, `reserved` and `leftover`.
-fn get_totals(report: &Value) -> [i64; 3] {
+pub fn get_totals(report: &Value) -> [i64; 3] {
     let totals = &report["currencies"][0]["totals"];
     [&totals["owed"], &totals["tickets"]["reserved"], &totals["tickets"]["leftover"]].map(|each| each.as_i64().unwrap())
 }
 
-fn get_error_message(output: CommandOutput, expected_code: &str) -> String {
+pub fn get_error_message(output: CommandOutput, expected_code: &str) -> String {
     let error = output.expect_json(1)["error"].take();
     assert_eq!(error["code"], expected_code, "{error}");
     error["message"].as_str().unwrap().to_owned()

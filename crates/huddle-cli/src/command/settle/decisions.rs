@@ -6,18 +6,21 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use huddle_types::{GroupId, PublicKey};
 
-use crate::command::files::{lock_parent_directory, read_file, read_sheet, write_file};
+use crate::command::files::{is_header_only, lock_parent_directory, read_sheet, write_file};
 use crate::command::issuer::parse_id;
 use crate::spreadsheet::encode_sheet;
 
 const DEFAULT_FILE_NAME: &str = "huddle-decisions.csv";
 const HEADER: [&str; 2] = ["decision", "id"];
 const BLOCKED_TICKET: &str = "blocked_ticket";
+const BULK_BLOCK: &str = "bulk_blocked_ticket";
 const LOST_STALL: &str = "lost_stall";
 
 #[derive(Default)]
 pub struct Decisions {
     pub blocked_tickets: BTreeSet<PublicKey>,
+    /// In the order of their addition, on which the segments of a block list depend.
+    pub bulk_blocks: Vec<PublicKey>,
     pub lost_stalls: BTreeSet<GroupId>,
 }
 
@@ -50,21 +53,21 @@ impl DecisionFile {
             return Ok(Decisions::default());
         }
         // Deleting a row revokes its decision, and `read_sheet` refuses a file without rows.
-        if String::from_utf8_lossy(&read_file(&self.0)?).trim_start_matches('\u{feff}').trim() == HEADER.join(",") {
+        if is_header_only(&self.0, &HEADER) {
             return Ok(Decisions::default());
         }
         read_sheet(&self.0, "decision", |sheet| {
-            let is_block = |text: &str| match text {
-                BLOCKED_TICKET => Ok(true),
-                LOST_STALL => Ok(false),
-                _ => Err(format!("expected {BLOCKED_TICKET} or {LOST_STALL}")),
+            let parse_kind = |text: &str| {
+                let kind = [BLOCKED_TICKET, BULK_BLOCK, LOST_STALL].into_iter().find(|&kind| kind == text);
+                kind.ok_or_else(|| format!("expected {BLOCKED_TICKET}, {BULK_BLOCK} or {LOST_STALL}"))
             };
             let (kinds, ids) =
-                (sheet.parse_column("decision", is_block)?, sheet.parse_column("id", parse_id::<GroupId>)?);
+                (sheet.parse_column("decision", parse_kind)?, sheet.parse_column("id", parse_id::<GroupId>)?);
             let mut decisions = Decisions::default();
-            for (is_block, id) in kinds.into_iter().zip(ids) {
-                decisions.blocked_tickets.extend(is_block.then_some(PublicKey(id.0)));
-                decisions.lost_stalls.extend((!is_block).then_some(id));
+            for (kind, id) in kinds.into_iter().zip(ids) {
+                decisions.blocked_tickets.extend((kind == BLOCKED_TICKET).then_some(PublicKey(id.0)));
+                decisions.bulk_blocks.extend((kind == BULK_BLOCK).then_some(PublicKey(id.0)));
+                decisions.lost_stalls.extend((kind == LOST_STALL).then_some(id));
             }
             Ok(decisions)
         })
@@ -79,19 +82,28 @@ impl DecisionFile {
             .is_ok()
     }
 
-    fn merge_decisions(&self, added: Decisions) -> Result<()> {
+    /// Durably adds `added` to the file, and returns all of its decisions.
+    pub fn merge_decisions(&self, added: Decisions) -> Result<Decisions> {
         let _lock = lock_parent_directory(&self.0);
-        let recorded = self.read_decisions()?;
-        if added.blocked_tickets.is_subset(&recorded.blocked_tickets)
-            && added.lost_stalls.is_subset(&recorded.lost_stalls)
-        {
-            return Ok(());
+        let mut decisions = self.read_decisions()?;
+        let recorded_count = decisions.iter_rows().count();
+        let mut bulk_keys = BTreeSet::from_iter(decisions.bulk_blocks.iter().copied());
+        decisions.bulk_blocks.extend(added.bulk_blocks.into_iter().filter(|&key| bulk_keys.insert(key)));
+        decisions.blocked_tickets.extend(added.blocked_tickets);
+        decisions.lost_stalls.extend(added.lost_stalls);
+        if decisions.iter_rows().count() > recorded_count {
+            let rows = decisions.iter_rows().map(|(decision, id)| [decision.to_owned(), hex::encode(id)]);
+            write_file(&self.0, encode_sheet(&HEADER, rows))?;
         }
-        let blocks =
-            recorded.blocked_tickets.union(&added.blocked_tickets).map(|key| (BLOCKED_TICKET, key.to_string()));
-        let stalls = recorded.lost_stalls.union(&added.lost_stalls).map(|id| (LOST_STALL, id.to_string()));
-        let rows = blocks.chain(stalls).map(|(decision, id)| vec![decision.to_owned(), id]);
-        write_file(&self.0, encode_sheet(&HEADER, rows))
+        Ok(decisions)
+    }
+}
+
+impl Decisions {
+    fn iter_rows(&self) -> impl Iterator<Item = (&str, [u8; 32])> {
+        (self.blocked_tickets.iter().map(|key| (BLOCKED_TICKET, key.0)))
+            .chain(self.lost_stalls.iter().map(|id| (LOST_STALL, id.0)))
+            .chain(self.bulk_blocks.iter().map(|key| (BULK_BLOCK, key.0)))
     }
 }
 

@@ -1,13 +1,13 @@
 //! A settlement's CSV files. Amounts are in major units.
 
-use huddle_settlement::{AccountSettlement, GroupSettlement, Settlement, TicketHold};
+use huddle_settlement::{AccountSettlement, GroupSettlement, TicketHold};
 use huddle_types::{Amount, Currency, Name};
 
-use super::PROOF_DIRECTORY_NAME;
+use super::{PROOF_DIRECTORY_NAME, Report};
 use crate::command::ticket::get_proof_file_name;
 use crate::spreadsheet::{encode_sheet, escape_text, format_time};
 
-type Encoder = fn(&Settlement) -> Vec<u8>;
+type Encoder = fn(&Report) -> Vec<u8>;
 
 pub const SHEETS: [(&str, Encoder); 6] = [
     ("payouts.csv", encode_payouts),
@@ -29,18 +29,20 @@ fn format_amounts(currency: &Currency, amounts: &[i128]) -> Vec<String> {
         .collect()
 }
 
-fn encode_payouts(settlement: &Settlement) -> Vec<u8> {
+fn encode_payouts(Report { settlement, columns, .. }: &Report) -> Vec<u8> {
     let rows = settlement.currencies.iter().flat_map(|book| {
         book.payouts.iter().map(|payout| {
             let amounts = format_amounts(&book.currency, &[payout.amount, payout.unclosed_amount, payout.disputed]);
             let kind = if payout.is_vendor { "vendor" } else { "member" };
-            [format_party(&payout.name, payout.key), amounts, vec![kind.to_owned()]].concat()
+            (payout.key, [format_party(&payout.name, payout.key), amounts, vec![kind.to_owned()]].concat())
         })
     });
-    encode_sheet(&["name", "key", "currency", "owed", "owed_from_unclosed_groups", "disputed", "kind"], rows)
+    columns
+        .payees
+        .encode_sheet(&["name", "key", "currency", "owed", "owed_from_unclosed_groups", "disputed", "kind"], rows)
 }
 
-fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
+fn encode_tickets(Report { settlement, columns, .. }: &Report) -> Vec<u8> {
     let rows = settlement.currencies.iter().flat_map(|book| {
         book.tickets.iter().map(|ticket| {
             let amounts = ticket.amounts;
@@ -48,7 +50,7 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
             let amounts = [amounts.value, amounts.drawn, amounts.reserved, amounts.leftover, amounts.overdraft];
             let proof_path =
                 ticket.proof.as_ref().map(|proof| format!("{PROOF_DIRECTORY_NAME}/{}", get_proof_file_name(proof)));
-            [
+            let cells = [
                 vec![ticket.key.to_string()],
                 format_amounts(&book.currency, &amounts),
                 vec![
@@ -63,11 +65,11 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
                     },
                     if settlement.are_leftovers_final { "final" } else { "provisional" }.to_owned(),
                 ],
-            ]
-            .concat()
+            ];
+            (ticket.key, cells.concat())
         })
     });
-    encode_sheet(
+    columns.tickets.encode_sheet(
         &[
             "ticket_key",
             "currency",
@@ -86,7 +88,7 @@ fn encode_tickets(settlement: &Settlement) -> Vec<u8> {
     )
 }
 
-fn encode_groups(settlement: &Settlement) -> Vec<u8> {
+fn encode_groups(Report { settlement, .. }: &Report) -> Vec<u8> {
     let settled = settlement.groups.iter().map(|group| {
         let state = if group.is_closed { "closed" } else { "not closed" };
         let details = vec![
@@ -126,7 +128,7 @@ fn encode_groups(settlement: &Settlement) -> Vec<u8> {
     encode_sheet(&header, settled.chain(withheld))
 }
 
-fn encode_accounts(settlement: &Settlement) -> Vec<u8> {
+fn encode_accounts(Report { settlement, .. }: &Report) -> Vec<u8> {
     let rows = settlement.groups.iter().flat_map(|group| {
         group.accounts.iter().map(|account| {
             let amounts = [
@@ -170,7 +172,7 @@ pub fn iter_payments(
         .flat_map(|group| group.payments.iter().map(move |payment| (group, group.get_parties(payment), payment.amount)))
 }
 
-fn encode_payments(settlement: &Settlement) -> Vec<u8> {
+fn encode_payments(Report { settlement, .. }: &Report) -> Vec<u8> {
     let rows = iter_payments(&settlement.groups).map(|(group, parties, amount)| {
         let [payer, payee] = parties.map(|party| format_party(&party.name, party.key));
         [format_party(&group.name, group.group), payer, payee, format_amounts(&group.currency, &[amount.into()])]
@@ -179,7 +181,7 @@ fn encode_payments(settlement: &Settlement) -> Vec<u8> {
     encode_sheet(&["group_name", "group", "payer", "payer_key", "payee", "payee_key", "currency", "amount"], rows)
 }
 
-fn encode_unpaid_shares(settlement: &Settlement) -> Vec<u8> {
+fn encode_unpaid_shares(Report { settlement, .. }: &Report) -> Vec<u8> {
     let rows = settlement.groups.iter().flat_map(|group| {
         group.unpaid_shares.iter().map(move |share| {
             let [debtor, payee] = [share.debt.payer, share.debt.payee].map(|id| {

@@ -1,0 +1,328 @@
+//! Sells tickets at a gate from a batch that the issuer signed beforehand, with no node and no issuer key.
+//!
+//! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row is durable before the ticket's
+//! secret is shown. The batch keeps the secrets of only the unsold tickets and of the latest sale.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use huddle_types::{Amount, BearerTicket, Currency, KeySeed, ListedTicket, Memo, Name, PublicKey, Ticket};
+use serde::Serialize;
+use serde_json::json;
+
+use super::context::Context;
+use super::files::{check_absent, is_header_only, lock_parent_directory, read_sheet, write_file};
+use super::format::format_table;
+use super::issuer::SigningOptions;
+use super::membership::render_qr_code;
+use super::output::{Unsuccessful, build_error};
+use crate::spreadsheet::{encode_sheet, escape_text, format_time, is_unambiguous_text};
+
+const BATCH_HEADER: [&str; 5] = ["cashier", "amount", "currency", "ticket_key", "ticket"];
+const JOURNAL_HEADER: [&str; 7] = ["sold_at", "sale_id", "cashier", "amount", "currency", "ticket_key", "ticket"];
+/// Each sale rewrites the batch and the journal.
+const MAX_BATCH_SIZE: usize = 20_000;
+
+/// Returns whether `path` is the journal of a gate that has sold nothing.
+pub fn is_empty_journal(path: &Path) -> bool {
+    is_header_only(path, &JOURNAL_HEADER)
+}
+
+fn parse_amount(currency: &Currency, text: &str) -> Result<Amount> {
+    currency.parse_amount(text).map_err(|error| build_error("invalid_amount", error))
+}
+
+/// Sign a cashier's batch of tickets for `huddle gate sell`, and create its empty journal
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  \
+    huddle issuer batch 100x20 40x50 --cashier Ann --key issuer.key --output ann.csv --journal ann-journal.csv")]
+pub struct BatchCommand {
+    /// The number of tickets and their value, such as 100x20 for 100 tickets of 20.00
+    #[arg(required = true, value_name = "COUNTxAMOUNT")]
+    denominations: Vec<String>,
+    /// The name that the journal records with each sale
+    #[arg(long, value_name = "NAME", value_parser = Name::parse_required)]
+    cashier: Name,
+    #[command(flatten)]
+    signing: SigningOptions,
+    /// The batch to create, which holds the secrets
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    /// The journal to create
+    #[arg(long = "journal", value_name = "FILE")]
+    journal_file: PathBuf,
+}
+
+impl BatchCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let ((key, currency), mut values) = (self.signing.load_key_and_currency()?, Vec::new());
+        for text in &self.denominations {
+            let cause = format!(
+                "{text:?} is not COUNTxAMOUNT, with both above zero and {MAX_BATCH_SIZE} tickets at most in all"
+            );
+            let build_cause = || build_error("invalid_argument", &cause);
+            let (count, amount) = text.split_once(['x', 'X', '×']).ok_or_else(build_cause)?;
+            let (count, value) = (count.parse().unwrap_or(0), parse_amount(&currency, amount)?);
+            ensure!(value > 0 && (1..=MAX_BATCH_SIZE - values.len()).contains(&count), build_cause());
+            values.extend(std::iter::repeat_n(value, count));
+        }
+        let _lock = lock_parent_directory(&self.output_file);
+        check_absent(&self.output_file)?;
+        check_absent(&self.journal_file)?;
+        let entries = values.iter().map(|&value| {
+            let bearer = BearerTicket::issue(currency.clone(), value, KeySeed(rand::random()), &key);
+            BatchEntry { cashier: self.cashier.to_string(), text: bearer.to_string(), ticket: bearer.ticket }
+        });
+        write_file(&self.journal_file, encode_sheet(&JOURNAL_HEADER, Vec::<Vec<String>>::new()))?;
+        check_absent(&self.output_file)?;
+        write_file(&self.output_file, encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_cells())))?;
+        let total: i128 = values.iter().copied().map(i128::from).sum();
+        let text = format!(
+            "Issued {} in {} tickets to {}.",
+            currency.format_money(total),
+            values.len(),
+            self.output_file.display()
+        );
+        context.output.print_value(&json!({ "row_count": values.len(), "total": total }), text)
+    }
+}
+
+struct BatchEntry {
+    cashier: String,
+    ticket: Ticket,
+    /// With or without the secret.
+    text: String,
+}
+
+impl BatchEntry {
+    fn format_cells(&self) -> Vec<String> {
+        let Ticket { key, currency, value, .. } = &self.ticket;
+        let cashier = escape_text(&self.cashier);
+        vec![cashier, currency.format_amount(*value), currency.code().to_owned(), key.to_string(), self.text.clone()]
+    }
+
+    fn has_secret(&self) -> bool {
+        self.text.parse::<BearerTicket>().is_ok()
+    }
+
+    fn redact(&self) -> Self {
+        let text = ListedTicket { ticket: self.ticket.clone(), revocation: None }.to_string();
+        Self { cashier: self.cashier.clone(), ticket: self.ticket.clone(), text }
+    }
+}
+
+/// A batch with its journal.
+struct Drawer {
+    entries: Vec<BatchEntry>,
+    /// The `sale_id` of each sold ticket.
+    sales: BTreeMap<PublicKey, String>,
+    /// The journal's header and rows, which a sale keeps.
+    journal_rows: Vec<Vec<String>>,
+}
+
+#[derive(clap::Args)]
+pub struct GateFiles {
+    /// The file from `huddle issuer batch`
+    #[arg(long = "batch", env = "HUDDLE_GATE_BATCH", value_name = "FILE")]
+    batch_file: PathBuf,
+    /// Its journal
+    #[arg(long = "journal", env = "HUDDLE_GATE_JOURNAL", value_name = "FILE")]
+    journal_file: PathBuf,
+}
+
+impl Drawer {
+    fn read(batch_file: &Path, journal_file: &Path) -> Result<Self> {
+        let mut keys = BTreeSet::new();
+        let entries = read_sheet(batch_file, "ticket", |sheet| {
+            let parse_ticket =
+                |text: &str| ListedTicket::parse_any_form(text).map(|listed| (listed.ticket, text.to_owned()));
+            let (tickets, cashiers) =
+                (sheet.parse_column("ticket", parse_ticket)?, sheet.parse_column("cashier", str::parse)?);
+            for (row, (ticket, _)) in sheet.rows.iter().zip(&tickets) {
+                ensure!(keys.insert(ticket.key), row.build_error("an earlier row has the same ticket"));
+                ensure!(
+                    ticket.currency == tickets[0].0.currency,
+                    row.build_error("the first ticket has another currency")
+                );
+            }
+            Ok(tickets
+                .into_iter()
+                .zip(cashiers)
+                .map(|((ticket, text), cashier)| BatchEntry { cashier, ticket, text })
+                .collect())
+        })?;
+        let mut drawer =
+            Self { entries, sales: BTreeMap::new(), journal_rows: vec![JOURNAL_HEADER.map(str::to_owned).into()] };
+        if is_empty_journal(journal_file) {
+            return Ok(drawer);
+        }
+        read_sheet(journal_file, "ticket", |sheet| {
+            sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
+            let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
+            let id_column = sheet
+                .find_column("sale_id")?
+                .ok_or_else(|| sheet.header.build_error("no column is named \"sale_id\""))?;
+            // `huddle issuer reissue` appends the replacements.
+            for (row, listed) in sheet.rows.iter().zip(tickets).filter(|(_, listed)| listed.revocation.is_none()) {
+                ensure!(keys.contains(&listed.ticket.key), row.build_error("the ticket is not in --batch"));
+                let is_first = drawer.sales.insert(listed.ticket.key, row.cells[id_column].clone()).is_none();
+                ensure!(is_first, row.build_error("an earlier row has the same ticket"));
+            }
+            drawer.journal_rows = [sheet.header].into_iter().chain(sheet.rows).map(|row| row.cells).collect();
+            Ok(drawer)
+        })
+    }
+
+    fn iter_unsold(&self) -> impl Iterator<Item = &BatchEntry> {
+        self.entries.iter().filter(|entry| !self.sales.contains_key(&entry.ticket.key))
+    }
+
+    fn get_currency(&self) -> &Currency {
+        &self.entries[0].ticket.currency
+    }
+
+    /// Returns the journal with a sale of `entry`.
+    fn encode_journal(&self, entry: &BatchEntry, id: &str) -> Vec<u8> {
+        let sold_at = format_time(jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0));
+        let cells = [sold_at, id.to_owned()].into_iter().chain(entry.redact().format_cells());
+        let mut cells = BTreeMap::from_iter(JOURNAL_HEADER.into_iter().zip(cells));
+        let row =
+            Vec::from_iter(self.journal_rows[0].iter().map(|name| cells.remove(name.as_str()).unwrap_or_default()));
+        let escape_cells = |row: &Vec<String>| Vec::from_iter(row.iter().map(|cell| escape_text(cell)));
+        encode_sheet(
+            &escape_cells(&self.journal_rows[0]),
+            self.journal_rows[1..].iter().chain([&row]).map(escape_cells),
+        )
+    }
+}
+
+/// Returns the keys of the tickets in `batch_file` that `journal_file` does not list.
+pub fn list_unsold_tickets(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
+    Ok(Drawer::read(batch_file, journal_file)?.iter_unsold().map(|entry| entry.ticket.key).collect())
+}
+
+/// Sell tickets from a cashier's batch, and reconcile the drawer
+#[derive(clap::Subcommand)]
+pub enum GateCommand {
+    /// Record the sale of a ticket, and then print it
+    #[command(after_help = "Example:\n  huddle gate sell 20 --batch ann.csv --journal ann-journal.csv --qr")]
+    Sell {
+        /// The ticket's value, in major units
+        amount: String,
+        #[command(flatten)]
+        files: GateFiles,
+        /// Repeating the command with this id sells nothing more, and prints the ticket again until the next sale
+        #[arg(long, value_name = "TEXT")]
+        id: Option<Memo>,
+        /// Also draw the text as a QR code
+        #[arg(long)]
+        qr: bool,
+    },
+    /// Show what is sold and unsold
+    #[command(after_help = "Example:\n  huddle gate report --batch ann.csv --journal ann-journal.csv --drawer 1240")]
+    Report {
+        #[command(flatten)]
+        files: GateFiles,
+        /// The counted takings; the exit status is 3 if they differ from the sales
+        #[arg(long = "drawer", value_name = "AMOUNT")]
+        counted_amount: Option<String>,
+    },
+}
+
+impl GateCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        match self {
+            Self::Sell { amount, files, id, qr } => {
+                let (entry, is_new) =
+                    sell_ticket(&files, &amount, &escape_text(id.unwrap_or_default().as_str().trim()))?;
+                let (Ticket { key, value, .. }, text) = (entry.ticket, entry.text);
+                let image = if qr { render_qr_code(&text)? } else { String::new() };
+                let view = json!({ "ticket": text, "ticket_key": key, "amount": value, "is_new": is_new });
+                context.output.print_value(&view, image + &text)
+            }
+            Self::Report { files, counted_amount } => report_drawer(context, &files, counted_amount.as_deref()),
+        }
+    }
+}
+
+/// Returns the sold ticket, and whether the journal lacked the sale `id`.
+fn sell_ticket(
+    GateFiles { batch_file, journal_file }: &GateFiles,
+    amount: &str,
+    id: &str,
+) -> Result<(BatchEntry, bool)> {
+    let _lock = lock_parent_directory(journal_file)
+        .with_context(|| format!("cannot lock the directory of {}", journal_file.display()))?;
+    let mut drawer = Drawer::read(batch_file, journal_file)?;
+    let value = parse_amount(drawer.get_currency(), amount)?;
+    let is_repeated =
+        |entry: &BatchEntry| !id.is_empty() && drawer.sales.get(&entry.ticket.key).is_some_and(|each| each == id);
+    if let Some(index) = drawer.entries.iter().position(is_repeated) {
+        let entry = drawer.entries.swap_remove(index);
+        let (key, sold) = (entry.ticket.key, entry.ticket.currency.format_money(entry.ticket.value));
+        ensure!(
+            entry.ticket.value == value,
+            build_error("submission_id_conflict", format!("sale {id:?} was of {sold}"))
+        );
+        let cause =
+            format!("sale {id:?} sold ticket {key}, whose secret a later sale has erased; the operator can reissue it");
+        ensure!(entry.has_secret(), build_error("invalid_argument", cause));
+        return Ok((entry, false));
+    }
+    if let Some(entry) = drawer.iter_unsold().find(|entry| !entry.has_secret()) {
+        let cause = "has no secret and no sale, so --journal is an old copy or --batch is a redacted one";
+        return Err(build_error("invalid_journal", format!("ticket {} {cause}", entry.ticket.key)));
+    }
+    let Some(entry) = drawer.iter_unsold().find(|entry| entry.ticket.value == value) else {
+        let message = format!(
+            "the batch has no unsold ticket of {}; see `huddle gate report`",
+            drawer.get_currency().format_money(value)
+        );
+        return Err(build_error("sold_out", message));
+    };
+    let rows = drawer.entries.iter().map(|each| {
+        if drawer.sales.contains_key(&each.ticket.key) { each.redact().format_cells() } else { each.format_cells() }
+    });
+    write_file(batch_file, encode_sheet(&BATCH_HEADER, rows))?;
+    write_file(journal_file, drawer.encode_journal(entry, id))?;
+    Ok((BatchEntry { text: entry.text.clone(), ..entry.redact() }, true))
+}
+
+#[derive(Default, Serialize)]
+struct Denomination {
+    amount: Amount,
+    sold_count: u32,
+    unsold_count: u32,
+}
+
+fn report_drawer(context: &Context, files: &GateFiles, counted_amount: Option<&str>) -> Result<()> {
+    let drawer = Drawer::read(&files.batch_file, &files.journal_file)?;
+    let (currency, mut by_amount) = (drawer.get_currency(), BTreeMap::new());
+    for Ticket { key, value, .. } in drawer.entries.iter().map(|entry| &entry.ticket) {
+        let each = by_amount.entry(*value).or_insert(Denomination { amount: *value, ..Denomination::default() });
+        *(if drawer.sales.contains_key(key) { &mut each.sold_count } else { &mut each.unsold_count }) += 1;
+    }
+    let denominations = Vec::from_iter(by_amount.into_values());
+    let sum_values = |get_count: fn(&Denomination) -> u32| -> i128 {
+        denominations.iter().map(|each| i128::from(each.amount) * i128::from(get_count(each))).sum()
+    };
+    let (sold, unsold) = (sum_values(|each| each.sold_count), sum_values(|each| each.unsold_count));
+    let difference =
+        counted_amount.map(|text| parse_amount(currency, text)).transpose()?.map(|counted| i128::from(counted) - sold);
+    let rows = (denominations.iter())
+        .map(|each| [currency.format_money(each.amount), each.sold_count.to_string(), each.unsold_count.to_string()])
+        .chain([["Total".to_owned(), currency.format_money(sold), currency.format_money(unsold)]]);
+    let verdict = match difference {
+        None => String::new(),
+        Some(0) => "\nThe drawer matches.".to_owned(),
+        Some(amount) => format!(
+            "\nThe drawer is {} by {}.",
+            if amount < 0 { "SHORT" } else { "OVER" },
+            currency.format_money(amount.abs())
+        ),
+    };
+    let view = json!({ "sold": sold, "unsold": unsold, "difference": difference, "denominations": denominations });
+    context.output.print_value(&view, format_table(&["TICKET", "SOLD", "UNSOLD"], rows) + &verdict)?;
+    if difference.unwrap_or(0) == 0 { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
+}

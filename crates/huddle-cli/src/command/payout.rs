@@ -1,0 +1,225 @@
+//! Records each payout as a batch in a journal, so that no run pays what an earlier one has paid.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use huddle_settlement::{
+    CommissionRate, PayeeKind, PayoutBatch, PayoutError, PayoutJournal, PayoutLine, PayoutOptions,
+};
+use huddle_types::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::context::Context;
+use super::files::{create_directory, lock_parent_directory, read_file, write_file};
+use super::format::{format_code, format_table};
+use super::output::{Unsuccessful, build_error};
+use super::settle::columns::InputColumns;
+use super::settle::inputs::SettlementInputs;
+use super::settle::{MAX_PRINTED_PAYMENTS, Report};
+use crate::spreadsheet::{BYTE_ORDER_MARK, escape_text};
+
+const COMMISSION_COLUMN: &str = "commission_percent";
+const BATCH_PREFIX: &str = "batch-";
+
+/// Settle all statements so far, and write a batch of what has not been paid yet
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  \
+    huddle payout statements --issuer KEY --vendors vendors.csv --journal payouts --new-journal --commission 2.5\n  \
+    huddle payout statements --issuer KEY --vendors vendors.csv --journal payouts\n  \
+    huddle payout statements --issuer KEY --vendors vendors.csv --journal payouts --tickets tickets.csv \
+    --challenge huddle-challenge:... --final\n\n\
+    Pay the column \"pay\" of each batch-N.csv once. With --final, the exit status is 3 and no batch is written unless \
+    the settlement is complete.")]
+pub struct PayoutCommand {
+    #[command(flatten)]
+    inputs: SettlementInputs,
+    /// The directory with the batches of this event
+    #[arg(long = "journal", value_name = "DIRECTORY", requires = "issuer")]
+    journal_directory: PathBuf,
+    /// Start the journal; without this an empty one is refused, because it would pay all takings again
+    #[arg(long)]
+    new_journal: bool,
+    /// The percentage that you keep of all takings since the start. A column "commission_percent" in --vendors or --stalls
+    /// overrides it [default: that of the last batch, or 0]
+    #[arg(long = "commission", value_name = "PERCENT")]
+    commission_rate: Option<CommissionRate>,
+    /// Also pay the tickets' leftovers and the customers' balances
+    #[arg(long = "final", requires = "tickets")]
+    is_final: bool,
+}
+
+/// The content of `batch-N.json`. The next batch covers `id`, and `id` covers the last batch itself.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BatchFile {
+    id: Hash,
+    batch: PayoutBatch,
+}
+
+#[derive(Serialize)]
+struct BatchView<'a> {
+    id: Hash,
+    number: usize,
+    /// False if an earlier run with the same inputs has recorded it.
+    is_new: bool,
+    path: String,
+    lines: Vec<LineView<'a>>,
+    /// Why `huddle settle` would exit with 3.
+    notices: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct LineView<'a> {
+    #[serde(flatten)]
+    line: &'a PayoutLine,
+    pay: i128,
+    overpaid: i128,
+}
+
+fn get_batch_path(directory: &Path, number: usize, extension: &str) -> PathBuf {
+    directory.join(format!("{BATCH_PREFIX}{number}.{extension}"))
+}
+
+/// Reads every batch up to the highest number that a file in `directory` has.
+fn read_journal(directory: &Path) -> Result<PayoutJournal> {
+    let mut batch_count = 0;
+    for entry in directory.read_dir().with_context(|| format!("cannot read {}", directory.display()))? {
+        let path = entry?.path();
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix(BATCH_PREFIX)?.parse().ok());
+        batch_count = number.unwrap_or(0).max(batch_count);
+    }
+    let mut journal = PayoutJournal::default();
+    for number in 1..=batch_count {
+        let path = get_batch_path(directory, number, "json");
+        let mut append_file = || {
+            let content = read_file(&path)?;
+            let file: BatchFile = serde_json::from_slice(content.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&content))?;
+            ensure!(file.id == file.batch.compute_id(), "its content does not match its id; restore the file");
+            Ok(journal.append_batch(file.batch)?)
+        };
+        append_file().map_err(|error| build_error("invalid_journal", format!("{}: {error:#}", path.display())))?;
+    }
+    Ok(journal)
+}
+
+impl PayoutCommand {
+    pub fn run(self, context: &Context) -> Result<()> {
+        let directory = &self.journal_directory;
+        let empty_error = || {
+            let cause = "has no batch; correct --journal, or pass --new-journal if nothing has been paid yet";
+            build_error("invalid_journal", format!("{} {cause}", directory.display()))
+        };
+        ensure!(self.new_journal || directory.try_exists()?, empty_error());
+        let report = self.inputs.compute_report()?;
+        let options = PayoutOptions {
+            is_final: self.is_final,
+            commission_rate: self.commission_rate,
+            own_rates: parse_own_rates(&report)?,
+        };
+        create_directory(directory)?;
+        let _lock = lock_parent_directory(&get_batch_path(directory, 1, "json"))
+            .with_context(|| format!("cannot lock {}", directory.display()))?;
+        let mut journal = read_journal(directory)?;
+        ensure!(self.new_journal || !journal.batches().is_empty(), empty_error());
+        let new_batch = match journal.plan_batch(&report.settlement, &report.terms, &options) {
+            Err(error @ PayoutError::NotFinal) => {
+                context
+                    .output
+                    .print_value(&report, format!("{}\n\nNo batch is written: {error}.", report.describe()))?;
+                return Err(Unsuccessful::Rejected.into());
+            }
+            result => result.map_err(|error| build_error("invalid_argument", error))?,
+        };
+        let is_new = new_batch.is_some();
+        if let Some(batch) = new_batch {
+            let file = BatchFile { id: batch.compute_id(), batch };
+            write_file(&get_batch_path(directory, journal.batches().len() + 1, "json"), serde_json::to_vec(&file)?)?;
+            journal.append_batch(file.batch)?;
+        }
+        // A crash may have followed the record of an earlier batch, whose payments count as made.
+        for (batch, number) in journal.batches().iter().zip(1..) {
+            let path = get_batch_path(directory, number, "csv");
+            if !path.try_exists()? {
+                write_file(&path, encode_batch(batch, &report.columns))?;
+                if !is_new || number < journal.batches().len() {
+                    eprintln!("warning: {} was missing and is written again; pay it only once", path.display());
+                }
+            }
+        }
+        let number = journal.batches().len();
+        let batch = &journal.batches()[number - 1];
+        let build_view = |line| LineView { line, pay: line.compute_payment(), overpaid: line.compute_overpayment() };
+        let view = BatchView {
+            id: batch.compute_id(),
+            number,
+            is_new,
+            path: get_batch_path(directory, number, "csv").display().to_string(),
+            lines: batch.lines.iter().map(build_view).collect(),
+            notices: report.list_notices(),
+        };
+        context.output.print_value(&view, view.describe())
+    }
+}
+
+fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate>> {
+    let payouts = report.settlement.currencies.iter().flat_map(|book| &book.payouts);
+    let cells =
+        payouts.filter_map(|payout| Some((payout, report.columns.payees.find_cell(&payout.key, COMMISSION_COLUMN)?)));
+    let rates = cells.map(|(payout, cell)| {
+        let describe_error =
+            |cause| format!("column {COMMISSION_COLUMN:?} of \"{}\" is {cell:?}: {cause}", payout.name);
+        Ok((payout.key, cell.parse().map_err(|cause| build_error("invalid_csv", describe_error(cause)))?))
+    });
+    rates.collect()
+}
+
+fn encode_batch(batch: &PayoutBatch, columns: &InputColumns) -> Vec<u8> {
+    let id = format!("{:.16}", batch.compute_id());
+    let rows = batch.lines.iter().map(|line| {
+        let PayoutLine { payee, name, owed, commission, paid_before } = line;
+        let amounts = [line.compute_payment(), *owed, *commission, *paid_before, line.compute_overpayment()];
+        let names = [format_code(&payee.kind), escape_text(name.as_str()), payee.key.to_string()];
+        let cells = [format!("batch-{id}")].into_iter().chain(names).chain([payee.currency.code().to_owned()]);
+        (payee.key, cells.chain(amounts.map(|amount| payee.currency.format_amount(amount))).collect())
+    });
+    let header = ["batch", "kind", "name", "key", "currency", "pay", "owed", "commission", "paid_before", "overpaid"];
+    let mut carried = columns.payees.clone();
+    if batch.is_final {
+        carried.add_columns(&columns.tickets);
+    }
+    carried.encode_sheet(&header, rows)
+}
+
+impl BatchView<'_> {
+    fn describe(&self) -> String {
+        let Self { id, number, path, .. } = self;
+        if !self.is_new {
+            return format!("Nothing new to pay: batch {number} ({id:.16}), in {path}, had the same inputs.");
+        }
+        let mut totals = BTreeMap::new();
+        self.lines.iter().for_each(|each| *totals.entry(&each.line.payee.currency).or_insert(0) += each.pay);
+        let totals = totals.into_iter().map(|(currency, total)| currency.format_money(total));
+        let total_text = totals.reduce(|left, right| left + " and " + &right).unwrap_or("nothing".to_owned());
+        let mut sections = vec![format!("Batch {number} ({id:.16}) pays {total_text}: see {path}.")];
+        let rows =
+            Vec::from_iter(self.lines.iter().filter(|each| each.line.payee.kind <= PayeeKind::Stall).map(|each| {
+                let amounts = [each.line.owed, each.line.commission, each.line.paid_before, each.pay];
+                Vec::from_iter(
+                    [each.line.name.to_string()]
+                        .into_iter()
+                        .chain(amounts.map(|amount| each.line.payee.currency.format_money(amount))),
+                )
+            }));
+        if (1..=MAX_PRINTED_PAYMENTS).contains(&rows.len()) {
+            sections.push(format_table(&["VENDOR", "OWED", "COMMISSION", "PAID BEFORE", "PAY"], rows));
+        }
+        let overpayments =
+            self.lines.iter().filter(|each| each.overpaid > 0).map(|LineView { line, overpaid, .. }| {
+                let amount = line.payee.currency.format_money(*overpaid);
+                format!("OVERPAID \"{}\" ({}) by {amount}, which later batches deduct", line.name, line.payee.key)
+            });
+        sections.extend(overpayments.chain(self.notices.iter().cloned()).reduce(|lines, line| lines + "\n" + &line));
+        sections.join("\n\n")
+    }
+}

@@ -1,0 +1,100 @@
+//! Gate sales from pre-signed batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::operator_files::{Festival, get_error_message, get_totals};
+use crate::support::Operator;
+
+const FILES: &str = "--batch ann.csv --journal journal.csv --json";
+
+async fn issue_batch(operator: &Operator, denominations: &str) {
+    operator
+        .run_text(format!(
+            "issuer batch {denominations} --cashier Ann --key issuer.key --output ann.csv --journal journal.csv"
+        ))
+        .await;
+}
+
+/// Each step sells, repeats an earlier sale, or runs two sales at once.
+#[tokio::test]
+async fn batch_value_equals_sold_plus_unsold_and_no_ticket_is_sold_twice() {
+    for seed in 0..4 {
+        let (operator, mut rng) = (Operator::create().await, StdRng::seed_from_u64(seed));
+        issue_batch(&operator, "6x20 3x7,50").await;
+        let (mut sales, mut ids) = (BTreeMap::new(), BTreeSet::new());
+        for _ in 0..10 {
+            let lines = [(); 2].map(|()| {
+                let id = rng.random_range(0..14);
+                ids.insert(id);
+                (id, format!("gate sell {} --id {id} {FILES}", if id % 2 == 0 { "20" } else { "7.50" }))
+            });
+            let outputs = tokio::join!(operator.run_command(&lines[0].1), operator.run_command(&lines[1].1));
+            for ((id, _), output) in
+                lines.iter().zip([outputs.0, outputs.1]).filter(|(_, output)| output.exit_code == 0)
+            {
+                let sale = output.expect_json(0);
+                let sold = (sale["ticket_key"].to_string(), sale["amount"].as_i64().unwrap());
+                assert_eq!(*sales.entry(*id).or_insert(sold.clone()), sold, "seed {seed}");
+            }
+            let amounts_by_key = BTreeMap::from_iter(sales.values().cloned());
+            let (report, sold) = (
+                operator.run_command(format!("gate report {FILES}")).await.expect_json(0),
+                amounts_by_key.values().sum::<i64>(),
+            );
+            assert_eq!(amounts_by_key.len(), sales.len(), "seed {seed}");
+            assert_eq!([&report["sold"], &report["unsold"]], [sold, 14_250 - sold], "seed {seed}");
+        }
+        let odd_count = ids.iter().filter(|&id| id % 2 == 1).count();
+        assert_eq!(sales.len(), (ids.len() - odd_count).min(6) + odd_count.min(3), "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn old_or_missing_journal_sells_nothing_and_the_drawer_is_compared() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    let read_text = |name| std::fs::read_to_string(operator.get_path(name)).unwrap();
+    let empty_journal = read_text("journal.csv");
+    let sell_ticket = async |options: &str| operator.run_command(format!("gate sell {options} {FILES}")).await;
+    let first = sell_ticket("20 --id a").await.expect_json(0);
+    get_error_message(sell_ticket("50 --id a").await, "submission_id_conflict");
+    get_error_message(sell_ticket("50").await, "sold_out");
+    sell_ticket("20").await.expect_json(0);
+    assert!(
+        !read_text("journal.csv").contains("huddle-ticket:")
+            && !read_text("ann.csv").contains(first["ticket"].as_str().unwrap())
+    );
+    operator.run_command(format!("gate report {FILES} --drawer 40")).await.expect_json(0);
+    assert_eq!(
+        operator.run_command(format!("gate report {FILES} --drawer 39,99")).await.expect_json(3)["difference"],
+        -1
+    );
+
+    operator.write_file("journal.csv", empty_journal);
+    get_error_message(sell_ticket("20").await, "invalid_journal");
+    std::fs::remove_file(operator.get_path("journal.csv")).unwrap();
+    sell_ticket("20").await.expect_json(1);
+}
+
+#[tokio::test]
+async fn ticket_that_a_cashier_spends_without_a_sale_is_flagged() {
+    let festival = Festival::start().await;
+    let operator = &festival.operator;
+    issue_batch(operator, "3x20").await;
+    let stolen = operator.read_csv("ann.csv").remove(2);
+    let sold = operator.run_command(format!("gate sell 20 {FILES}")).await.expect_json(0);
+    festival.serve_new_customer("Ada", sold["ticket"].as_str().unwrap(), "5").await;
+    festival.serve_new_customer("Ann", &stolen["ticket"], "7").await;
+    festival.close_stall("Bar").await;
+    let report = festival.run_settle("--tickets journal.csv --json --output out").await.expect_json(3);
+    assert_eq!(get_totals(&report), [1200, 1300, 10_000 + 1500]);
+    let rows = operator.read_csv("out/tickets.csv");
+    assert_eq!(
+        Vec::from_iter(rows.iter().filter(|row| row["hold"] == "unlisted").map(|row| &row["ticket_key"])),
+        [&stolen["ticket_key"]]
+    );
+    assert_eq!(rows.iter().filter(|row| row["cashier"] == "Ann").count(), 1);
+}
