@@ -54,7 +54,7 @@ pub(crate) struct CommitPipeline {
     unpolled: Option<Commit>,
     last_duration: Duration,
     /// Why the store is not writable.
-    pub error: Option<StoreError>,
+    error: Option<StoreError>,
     retry_at: Option<Instant>,
 
     last_synced_event: Option<EventRef>,

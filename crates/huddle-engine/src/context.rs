@@ -7,7 +7,9 @@ use std::borrow::Cow;
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
 use huddle_store::{Result as StoreResult, Store};
-use huddle_types::{Account, AccountId, EventRef, Instant, Item, Operation, Position, PublicKey, SecretKey, Verifier};
+use huddle_types::{
+    Account, AccountId, EventRef, Instant, Item, Operation, Position, PublicKey, SecretKey, Verifier, VoterId,
+};
 use rand::rngs::ChaCha20Rng;
 
 use crate::clock::WallClock;
@@ -50,6 +52,12 @@ pub(crate) enum Effect {
     PullEvent(EventRef),
     /// An input of the rule for creating an event has changed.
     CreationRuleStale,
+    /// Consensus must stop citing this voter, which has forked.
+    ExposeVoter(VoterId),
+    /// The group's voters have certified two histories.
+    HaltForConflict,
+    /// The next request for a carrier must not wait for earlier retries.
+    ResetCarrySchedule,
     /// The engine must run again at once.
     AnotherStep,
 }

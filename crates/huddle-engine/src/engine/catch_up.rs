@@ -12,6 +12,9 @@ use rand::rngs::ChaCha20Rng;
 
 use super::Engine;
 use super::attestation::RequestOrigin;
+use crate::evidence::conflicts::{
+    CONFLICT_MESSAGE, check_backfilled_log, check_certified_branch, save_certificate_conflict,
+};
 use crate::handover::{Leaver, confirm_late_handover, save_leave_time};
 use crate::log_replication::LogReplication;
 use crate::message::{Message, ReplicationMessage};
@@ -112,7 +115,11 @@ impl Engine {
                 Output::CheckpointNeeded => {}
                 Output::Fetched => self.commits.request_shared_sync(self.now),
                 Output::Restored(ledger, certified, chain) => {
-                    if !self.check_certified_branch(&ledger, &certified, &chain)? {
+                    if self.has_ledger()
+                        && with_context!(self, |context| check_certified_branch(context, &ledger, &certified, &chain))?
+                    {
+                        self.sync_store()?;
+                    } else {
                         self.install_checkpoint(*ledger, &certified)?;
                     }
                 }
@@ -121,10 +128,14 @@ impl Engine {
                     self.creator.is_rule_stale = true;
                 }
                 Output::RevivalProof(_) => self.submissions.mark_stale(),
-                Output::Conflict(conflict) => self.record_conflict(&conflict)?,
+                Output::Conflict(conflict) => {
+                    self.halt("conflicting_certificates", CONFLICT_MESSAGE.to_owned());
+                    save_certificate_conflict(&mut self.store, &conflict);
+                    self.sync_store()?;
+                }
             }
         }
-        self.check_backfilled_log()
+        if with_context!(self, |context| check_backfilled_log(context))? { self.sync_store() } else { Ok(()) }
     }
 
     fn send_catch_up_message(&mut self, recipient: Recipient, message: Box<huddle_catchup::Message>) {
@@ -147,6 +158,9 @@ impl Engine {
 
     fn install_checkpoint(&mut self, ledger: Ledger, certified: &CertifiedState) -> StoreResult<()> {
         tracing::debug!(from_height = self.ledger.height(), height = ledger.height(), "installing a checkpoint");
+        if self.has_ledger() {
+            with_context!(self, |context| self.evidence.save_skipped_tips(context, &self.consensus));
+        }
         self.keep_renewal_records(&ledger)?;
         let missed = self.ledger.log().length()..ledger.log().length();
         if self.has_ledger() && self.is_stall_staff() {

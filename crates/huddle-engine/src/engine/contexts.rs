@@ -12,6 +12,7 @@ use super::{Engine, Hook, HookContext};
 use crate::carry::HeldItem;
 use crate::chain_wait::awaits_certificate_chain;
 use crate::context::{Effect, Outputs};
+use crate::evidence::conflicts::CONFLICT_MESSAGE;
 use crate::message::PrerequisiteRequest;
 use crate::node_view::{NodeStatus, NodeView};
 use crate::outbox::ChainHead;
@@ -143,6 +144,9 @@ impl Engine {
                 Effect::SaltedEntry(operation) => self.recovery.proof.record_salted_entry(operation),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
                 Effect::CreationRuleStale => self.creator.is_rule_stale = true,
+                Effect::ExposeVoter(voter) => self.consensus.expose_voter(voter),
+                Effect::HaltForConflict => self.halt("conflicting_certificates", CONFLICT_MESSAGE.to_owned()),
+                Effect::ResetCarrySchedule => self.carry_schedule = Default::default(),
                 Effect::AnotherStep => self.has_input = true,
             }
         }
@@ -206,10 +210,6 @@ impl Engine {
         self.node().has_ledger()
     }
 
-    pub(super) fn find_account_state(&self, id: AccountId) -> StoreResult<Option<Cow<'_, Account>>> {
-        self.node().find_account_state(id)
-    }
-
     pub(super) fn find_own_account_state(&self) -> Option<Cow<'_, Account>> {
         self.node().find_own_account_state()
     }
@@ -256,10 +256,6 @@ impl Engine {
 
     pub(super) fn get_wall_time_ms(&self) -> TimestampMs {
         self.node().get_wall_time_ms()
-    }
-
-    pub(super) fn get_certified_length(&self) -> u64 {
-        self.node().get_certified_length()
     }
 
     pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {

@@ -29,8 +29,6 @@ const RESUME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Lifecycle {
     pub phase: Phase,
-    /// When the `Leave` stops waiting for the blocks of tickets.
-    pub ticket_block_deadline: Option<Instant>,
     host_deadline: Option<Instant>,
     /// The earliest time of another `Resume` that the rate limit would reject.
     resume_retry_at: Instant,
@@ -52,7 +50,6 @@ impl Default for Lifecycle {
     fn default() -> Self {
         Self {
             phase: Phase::CatchingUp,
-            ticket_block_deadline: None,
             host_deadline: None,
             resume_retry_at: Instant::default(),
             sleep_deadline: None,
@@ -195,6 +192,7 @@ impl Engine {
     fn restart_lifecycle(&mut self) {
         (self.lifecycle, self.handover) = Default::default();
         self.submissions = std::mem::take(&mut self.submissions).restart();
+        self.ticket_blocks.reset_leave_deadline();
         self.replication.reset_handover();
         self.start_recovery();
         self.has_input = true;
@@ -254,7 +252,7 @@ impl Engine {
             return Err(Error::for_parameter("group")("the account is still a member"));
         }
         self.store.discard_foreign_records()?;
-        self.delete_headers();
+        with_context!(self, |context| self.evidence.delete_headers(context));
         Ok(self.sync_store()?)
     }
 
@@ -622,7 +620,7 @@ impl Engine {
             self.creator.voter.is_some() && (self.order.needs_blocks || self.consensus.has_unordered_payload());
         !self.recovery.is_ready
             || !(has_pending_entries
-                || self.has_unordered_ticket_block()
+                || self.ticket_blocks.has_unordered_block(self.node())
                 || is_needed
                 || is_handover_unconfirmed(self.node()))
     }

@@ -1,5 +1,30 @@
 //! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
 
+#[macro_use]
+mod contexts;
+
+mod admission;
+mod attestation;
+mod barrier;
+mod beacon;
+mod carrying;
+mod catch_up;
+mod creation;
+mod customer;
+mod hook;
+mod membership;
+mod monitor;
+mod ordering;
+mod pause;
+mod queries;
+mod recovery;
+mod replacement_ping;
+mod signing;
+mod stall;
+mod start;
+mod submissions;
+mod watchdog;
+
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -15,6 +40,8 @@ use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
 use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
+pub use self::barrier::Barrier;
+pub use self::hook::{Hook, HookContext};
 use crate::arrivals::Arrivals;
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::chain_wait::ChainWait;
@@ -23,6 +50,7 @@ use crate::clock_correction::ClockCorrection;
 use crate::commit_pipeline::{CommitPipeline, DurableState};
 use crate::dormancy::Dormancy;
 use crate::event_intake::EventIntake;
+use crate::evidence::Evidence;
 use crate::handover::Handover;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
@@ -35,41 +63,14 @@ use crate::purchase_clock::{PurchaseClock, handle_clock_query};
 use crate::renewal::VoterRenewal;
 use crate::report::Report;
 use crate::signer::Signer;
+use crate::stall_listing::StallListing;
 use crate::submissions::Submissions;
 use crate::sync_trigger::SyncTrigger;
 use crate::tables::{LOCAL_STATE, LocalState};
+use crate::ticket_blocks::TicketBlocks;
 use crate::ticket_returns::TicketReturns;
 use crate::till::Till;
 use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
-
-#[macro_use]
-mod contexts;
-
-mod admission;
-mod attestation;
-mod barrier;
-mod beacon;
-mod carrying;
-mod catch_up;
-mod creation;
-mod customer;
-mod evidence;
-mod hook;
-mod membership;
-mod monitor;
-mod ordering;
-mod pause;
-mod queries;
-mod recovery;
-mod replacement_ping;
-mod signing;
-mod stall;
-mod start;
-mod submissions;
-mod watchdog;
-
-pub use self::barrier::Barrier;
-pub use self::hook::{Hook, HookContext};
 
 const STORAGE_FAULT_CODE: &str = "storage_failed";
 
@@ -123,7 +124,9 @@ pub struct Engine {
     handover: Handover,
     creator: creation::Creator,
     dormancy: Dormancy,
-    evidence: evidence::Evidence,
+    evidence: Evidence,
+    stall_listing: StallListing,
+    ticket_blocks: TicketBlocks,
     lifecycle: membership::Lifecycle,
     monitor: monitor::Monitor,
     order: OrderState,
@@ -191,7 +194,7 @@ impl Engine {
             self.advance();
         }
         if self.fault.is_some() {
-            return self.poll_halted_transmit();
+            return self.evidence.poll_halted_transmit();
         }
         self.commits.poll_transmit(|| poll_link(&mut self.hook, &mut self.link))
     }
@@ -277,7 +280,9 @@ impl Engine {
         }
         self.return_ticket_value();
         self.update_phase();
-        self.announce_certificate();
+        if !self.commits.is_running() && self.commits.get_error().is_none() {
+            with_context!(self, |context| self.evidence.announce_certificate(context, &mut self.link));
+        }
         self.advance_replication();
         self.refund_late_sale();
         self.report_barriers();
@@ -328,7 +333,7 @@ impl Engine {
         self.update_outbox()?;
         self.announce_own_clock();
         if !self.ledger.is_closed() {
-            self.submit_fork_proofs();
+            self.exchange_evidence();
             self.release_backup_items();
             self.monitor_successor();
         }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::DrawIndex;
 use huddle_types::{
-    AccountId, Amount, DoubleDrawProof, EntryOrigin, GroupId, GroupKey, Instant, Position, PublicKey, TicketRevocation,
-    Voter,
+    AccountId, Amount, DoubleDrawProof, EntryOrigin, Genesis, GroupId, GroupKey, Instant, Position, PublicKey,
+    TicketRevocation, Voter,
 };
 
 use super::Engine;
+use crate::evidence::conflicts::read_conflict_proof;
 use crate::node_view::NodeView;
 use crate::outbox::ClientRequest;
 use crate::reader::diagnostics::{collect_metrics, list_recent_events};
@@ -16,9 +17,9 @@ use crate::reader::lost_stores::compute_fingerprints;
 use crate::statements::{Journal, StatementBuilder, replay_durable_journal};
 use crate::unordered::iter_carried_joins;
 use crate::{
-    AccountLabel, AccountList, Balance, DebtReport, EntryPage, EntryView, Error, EventView, LogHead, MemberView,
-    Metrics, PageQuery, PaymentRequestView, PendingJoin, Phase, Request, Result, StatementView, Status, SubmissionId,
-    SubmissionView,
+    AccountLabel, AccountList, Balance, DebtReport, EntryPage, EntryView, Error, EventView, ForkProofView, LogHead,
+    MemberView, Metrics, PageQuery, PaymentRequestView, PendingJoin, Phase, Request, Result, StatementView, Status,
+    SubmissionId, SubmissionView,
 };
 
 impl Engine {
@@ -377,5 +378,32 @@ impl Engine {
     /// Returns the key of this stall's vendor.
     pub fn get_vendor_key(&self) -> Option<PublicKey> {
         self.node().get_vendor_key()
+    }
+
+    /// Returns the group's genesis record.
+    pub fn get_genesis(&self) -> &Genesis {
+        self.ledger.genesis()
+    }
+
+    /// Sets the stalls of this stall's vendor of whose staff the device is or was. Its statements then name them, and as
+    /// staff it has the ledger list them. They are not stored.
+    pub fn set_known_stalls(&mut self, now: Instant, known_stalls: Vec<Genesis>) {
+        self.begin_call(now);
+        self.stall_listing.set_known_stalls(self.now, known_stalls);
+    }
+
+    /// Returns the last argument of [`Self::set_known_stalls`].
+    pub fn get_known_stalls(&self) -> &[Genesis] {
+        self.stall_listing.get_known_stalls()
+    }
+
+    /// Returns the proof file behind the fault `conflicting_certificates`.
+    pub fn export_conflict_proof(&self) -> Result<Option<String>> {
+        read_conflict_proof(&self.store)
+    }
+
+    /// Returns one fork proof for each key that this node knows to have forked.
+    pub fn list_fork_proofs(&self) -> Vec<ForkProofView> {
+        self.evidence.list_fork_proofs(self.node())
     }
 }

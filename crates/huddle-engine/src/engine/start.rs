@@ -118,7 +118,7 @@ impl Engine {
 
     fn start_on_store(config: Config, store: Store, now: Instant, is_new: bool) -> Result<Self> {
         let mut engine = Self::assemble(config, store, now)?;
-        engine.load_evidence()?;
+        with_context!(engine, |context| engine.evidence.load_evidence(context))?;
         if engine.has_ledger() {
             engine.replay_journal()?;
         }
@@ -278,6 +278,8 @@ impl Engine {
             intake: Default::default(),
             creator: Default::default(),
             evidence: Default::default(),
+            stall_listing: Default::default(),
+            ticket_blocks: Default::default(),
             replication: LogReplication::load(&store)?,
             late_sales: LateSales::load(&store)?,
             till: Till::new(&local.group_key, medium),

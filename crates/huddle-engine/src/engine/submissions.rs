@@ -6,7 +6,9 @@ use std::sync::Arc;
 use huddle_ledger::{Ledger, PrepareError};
 use huddle_link::MemberId;
 use huddle_store::Result as StoreResult;
-use huddle_types::{Admission, DoubleDrawProof, Instant, Item, LogRecord, Position, Rejection, TicketRevocation};
+use huddle_types::{
+    Admission, DoubleDrawProof, Instant, Item, LogRecord, Position, PublicKey, Rejection, TicketRevocation,
+};
 
 use super::Engine;
 use crate::clock::WallClock;
@@ -15,6 +17,7 @@ use crate::message::ClockReply;
 use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
 use crate::pending_pool::exchange::ExchangeInputs;
 use crate::submissions::{Attempt, DeferredRequests};
+use crate::ticket_blocks::list_replaced_tickets;
 use crate::ticket_returns::DueReturn;
 use crate::{Error, FailureStore, Phase, Request, Result, SubmissionId, SubmissionView, TicketStore};
 
@@ -148,7 +151,11 @@ impl Engine {
                 self.queue_barrier();
             }
             self.edit_outbox(|editor| editor.void_unknown_draws());
-            self.revive_archived_forkers()?;
+            for id in self.evidence.list_archived_forkers(self.node()) {
+                if self.fetch_account_state(id)?.is_some() {
+                    self.request_revival(id)?;
+                }
+            }
             self.assign_nonces()?;
             let has_new_entry = self.outbox.get_assignment_count() > assignment_count;
             self.edit_outbox(|editor| editor.void_withdrawn_requests(has_new_entry));
@@ -408,5 +415,26 @@ impl Engine {
 
     pub(super) fn can_pay_before_sync(&self) -> bool {
         self.planner().can_pay_before_sync(self.purchases.has_recent_answer(self.now))
+    }
+
+    /// Returns whether [`Self::queue_ticket_blocks`] has a use for a block of the ticket `key` from `issuer`.
+    pub fn needs_ticket_block(&self, issuer: &PublicKey, key: &PublicKey) -> bool {
+        *issuer == self.ledger.genesis().issuer
+            && !self.has_ended()
+            && (!self.local.is_leaving || self.outbox.get_request_count() > 0)
+            && !self.ledger.is_ticket_blocked(key)
+            && !self.ticket_blocks.contains_key(key)
+    }
+
+    /// Has the revocations and double-draw proofs among `items` ordered, also during a join. They are not stored.
+    pub fn queue_ticket_blocks(&mut self, now: Instant, items: Vec<Item>) {
+        self.begin_call(now);
+        self.ticket_blocks.queue_blocks(items, &list_replaced_tickets(&self.ledger, self.ticket_store.as_deref()));
+    }
+
+    /// Returns whether the `Leave` must wait for the blocks of tickets.
+    pub(super) fn await_ticket_blocks(&mut self) -> bool {
+        let deadline = with_context!(self, |context| self.ticket_blocks.find_leave_deadline(context));
+        deadline.and_then(|deadline| self.submissions.schedule_retry(deadline)).is_some()
     }
 }

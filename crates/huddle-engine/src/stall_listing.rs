@@ -6,7 +6,7 @@
 use huddle_types::{Genesis, GroupId, Instant, Item};
 
 #[derive(Default)]
-pub(super) struct StallListing {
+pub(crate) struct StallListing {
     known_stalls: Vec<Genesis>,
     changed_at: Instant,
     is_submitted: bool,

@@ -6,14 +6,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use huddle_gossip::compute_repayment_time;
+use huddle_consensus::Consensus;
+use huddle_gossip::{Gossip, compute_repayment_time};
+use huddle_link::Link;
 use huddle_store::{Result as StoreResult, Table};
 use huddle_types::{Event, EventId, ForkProof, Hash, Instant, MAX_VOTERS, Sequence, SignedHeader};
 use rand::RngExt;
 
+use super::Evidence;
 use super::history::HeaderHistory;
-use crate::engine::Engine;
+use crate::context::Context;
 use crate::message::{BranchMessage, EventTag};
+use crate::node_view::NodeView;
 
 /// The skipped events whose announcements are not finished.
 const SKIPPED_TIPS: Table<(), BTreeSet<EventId>> = Table::new("engine.skipped_tips");
@@ -56,134 +60,144 @@ fn compute_tag(salt: [u8; 8], signed: &SignedHeader) -> EventTag {
     (signed.header.id, Hash::compute("huddle/event-tag", &(salt, signed.header)).truncate())
 }
 
-impl Engine {
-    pub(super) fn load_headers(&mut self) -> StoreResult<()> {
-        self.evidence.headers.history = HeaderHistory::load(&self.store)?;
-        self.evidence.headers.skipped_tips = self.store.get_row(&SKIPPED_TIPS, &())?.unwrap_or_default();
+impl Evidence {
+    pub(super) fn load_headers(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.headers.history = HeaderHistory::load(context.store)?;
+        self.headers.skipped_tips = context.store.get_row(&SKIPPED_TIPS, &())?.unwrap_or_default();
         Ok(())
     }
 
     /// Keeps the header of `event`, which the journal holds.
-    pub(in crate::engine) fn record_header(&mut self, event: &Event) {
-        let roster = self.ledger.roster();
+    pub fn record_header(&mut self, context: &mut Context, event: &Event) {
+        let roster = context.ledger.roster();
         let (key, voter_count) = (roster.find_voter(event.id().voter).map(|voter| voter.key), roster.voters.len());
-        if let Some(key) = key.filter(|&key| key != self.key)
-            && !self.compare_header(*event.signed_header())
+        if let Some(key) = key.filter(|&key| key != context.key)
+            && !self.compare_header(context, *event.signed_header())
         {
-            self.evidence.headers.history.insert_header(*event.signed_header(), key, voter_count);
+            self.headers.history.insert_header(*event.signed_header(), key, voter_count);
         }
     }
 
     /// Stores the headers, because the journal drops their events in the next commit.
-    pub(in crate::engine) fn save_headers(&mut self) {
-        self.evidence.headers.history.save_changes(&mut self.store);
+    pub fn save_headers(&mut self, context: &mut Context) {
+        self.headers.history.save_changes(context.store);
     }
 
-    pub(in crate::engine) fn delete_headers(&mut self) {
-        self.evidence.headers.history.delete_batches(&mut self.store);
+    pub fn delete_headers(&mut self, context: &mut Context) {
+        self.headers.history.delete_batches(context.store);
     }
 
     /// Plans to announce each voter's last unordered event, because a checkpoint is about to replace the ledger.
-    pub(super) fn save_skipped_tips(&mut self) {
+    pub fn save_skipped_tips(&mut self, context: &mut Context, consensus: &Consensus) {
         // An incomplete event can be from the other side of a fork, so it does not stand for the events before it.
-        let complete_ids = BTreeSet::from_iter(self.consensus.iter_complete_events().map(|event| event.id()));
-        for voter in self.ledger.roster().voters.iter().map(|voter| voter.id) {
-            let ordered_id = EventId { voter, sequence: self.get_ordered_sequence(voter) };
+        let complete_ids = BTreeSet::from_iter(consensus.iter_complete_events().map(|event| event.id()));
+        for voter in context.ledger.roster().voters.iter().map(|voter| voter.id) {
+            let ordered_id = EventId { voter, sequence: context.node().get_ordered_sequence(voter) };
             let end_id = EventId { voter, sequence: Sequence::MAX };
-            let last_id = self.evidence.headers.history.find_last_header(end_id).map(|(signed, _)| signed.header.id);
+            let last_id = self.headers.history.find_last_header(end_id).map(|(signed, _)| signed.header.id);
             if let Some(last_id) = last_id.filter(|&id| id > ordered_id) {
                 let last_complete_id = complete_ids.range(ordered_id..=last_id).next_back();
-                self.evidence.headers.skipped_tips.extend([last_id].iter().chain(last_complete_id));
+                self.headers.skipped_tips.extend([last_id].iter().chain(last_complete_id));
             }
         }
-        let headers = &mut self.evidence.headers;
+        let headers = &mut self.headers;
         (headers.sent_count, headers.announce_at) = (0, None);
         if !headers.skipped_tips.is_empty() {
             headers.history.pin_latest_batches();
-            self.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
+            context.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
         }
-        self.save_headers();
+        self.save_headers(context);
     }
 
     /// Over several hops nearly every member relays an announcement, and many members restore a checkpoint together.
-    fn compute_announcement_delay(&self) -> Duration {
-        if !self.gossip.spans_several_hops() {
+    fn compute_announcement_delay(&self, node: NodeView, gossip: &Gossip, link: &Link) -> Duration {
+        if !gossip.spans_several_hops() {
             return ANNOUNCEMENT_DELAY;
         }
-        let (channel, voter_count) = (self.link.get_channel_estimate(), self.ledger.roster().voters.len());
-        let byte_count = self.evidence.headers.skipped_tips.len().min(MAX_TAG_COUNT) * size_of::<EventTag>();
+        let (channel, voter_count) = (link.get_channel_estimate(), node.ledger.roster().voters.len());
+        let byte_count = self.headers.skipped_tips.len().min(MAX_TAG_COUNT) * size_of::<EventTag>();
         let delay = compute_repayment_time(channel, byte_count, voter_count) * voter_count as u32;
         delay.clamp(ANNOUNCEMENT_DELAY, MAX_ANNOUNCEMENT_DELAY)
     }
 
-    pub(super) fn announce_skipped_tips(&mut self) {
-        if self.evidence.headers.skipped_tips.is_empty() || !self.is_current() || self.progress.is_stalled(self.now) {
+    pub fn announce_skipped_tips(&mut self, context: &mut Context, gossip: &Gossip, link: &Link) {
+        if self.headers.skipped_tips.is_empty()
+            || !context.status.is_current
+            || context.progress.is_stalled(context.now)
+        {
             return;
         }
-        let first_delay = self.compute_announcement_delay();
-        let headers = &mut self.evidence.headers;
-        let announce_at = *headers.announce_at.get_or_insert(self.now + first_delay * (1 << headers.sent_count));
-        if !self.check_timer(announce_at) {
+        let first_delay = self.compute_announcement_delay(context.node(), gossip, link);
+        let headers = &mut self.headers;
+        let announce_at = *headers.announce_at.get_or_insert(context.now + first_delay * (1 << headers.sent_count));
+        if !context.check_timer(announce_at) {
             return;
         }
-        let ids = self.evidence.headers.take_announcement();
-        self.send_event_tags(&self.list_last_headers(ids.into_iter()), false);
-        let headers = &mut self.evidence.headers;
+        let ids = self.headers.take_announcement();
+        self.send_event_tags(context, &self.list_last_headers(ids.into_iter()), false);
+        let headers = &mut self.headers;
         headers.announce_at =
-            (!headers.skipped_tips.is_empty()).then_some(self.now + first_delay * (1 << headers.sent_count));
+            (!headers.skipped_tips.is_empty()).then_some(context.now + first_delay * (1 << headers.sent_count));
         if headers.skipped_tips.is_empty() {
-            self.store.delete_row(&SKIPPED_TIPS, &());
+            context.store.delete_row(&SKIPPED_TIPS, &());
         } else if headers.sent_count == 0 {
-            self.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
+            context.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
         }
-        self.set_deadline(self.evidence.headers.announce_at);
+        context.set_deadline(self.headers.announce_at);
     }
 
     /// Returns the last held header up to each of `ids`, unless its voter is exposed.
     fn list_last_headers(&self, ids: impl Iterator<Item = EventId>) -> Vec<SignedHeader> {
-        let held = ids.take(MAX_TAG_COUNT).filter_map(|id| self.evidence.headers.history.find_last_header(id));
-        held.filter(|(_, key)| !self.evidence.proofs.contains_key(key)).map(|(signed, _)| signed).collect()
+        let held = ids.take(MAX_TAG_COUNT).filter_map(|id| self.headers.history.find_last_header(id));
+        held.filter(|(_, key)| !self.proofs.contains_key(key)).map(|(signed, _)| signed).collect()
     }
 
-    fn send_event_tags(&mut self, headers: &[SignedHeader], is_answer: bool) {
+    fn send_event_tags(&mut self, context: &mut Context, headers: &[SignedHeader], is_answer: bool) {
         if !headers.is_empty() {
-            let salt = self.rng.random();
+            let salt = context.rng.random();
             let tags = headers.iter().map(|signed| compute_tag(salt, signed)).collect();
-            self.send_branch_message(BranchMessage::Events { salt, tags, is_answer });
+            self.send_branch_message(context, BranchMessage::Events { salt, tags, is_answer });
         }
     }
 
-    pub(super) fn answer_event_tags(&mut self, salt: [u8; 8], tags: &[EventTag], is_answer: bool) {
+    pub(super) fn answer_event_tags(
+        &mut self,
+        context: &mut Context,
+        link: &Link,
+        salt: [u8; 8],
+        tags: &[EventTag],
+        is_answer: bool,
+    ) {
         let held = self.list_last_headers(tags.iter().map(|&(id, _)| id));
         let (mut conflicting, earlier): (Vec<_>, Vec<_>) = (held.into_iter())
             .filter(|signed| !tags.contains(&compute_tag(salt, signed)))
             .partition(|signed| tags.iter().any(|&(id, _)| id == signed.header.id));
-        let next_answer_at = self.now + ANSWER_INTERVAL_PER_MEMBER * self.link.count_members() as u32;
-        if !conflicting.is_empty() && self.now >= self.evidence.headers.next_headers_at {
-            self.evidence.headers.next_headers_at = next_answer_at;
+        let next_answer_at = context.now + ANSWER_INTERVAL_PER_MEMBER * link.count_members() as u32;
+        if !conflicting.is_empty() && context.now >= self.headers.next_headers_at {
+            self.headers.next_headers_at = next_answer_at;
             conflicting.truncate(MAX_HEADER_COUNT);
-            self.send_branch_message(BranchMessage::Headers(conflicting));
+            self.send_branch_message(context, BranchMessage::Headers(conflicting));
         }
         // The sender's side of a fork may be the longer one, and then only the sender can compare them.
-        let is_due = !earlier.is_empty() && !is_answer && self.now >= self.evidence.headers.next_tags_at;
-        if is_due && self.should_answer_branch() {
-            self.evidence.headers.next_tags_at = next_answer_at;
-            self.send_event_tags(&earlier, true);
+        let is_due = !earlier.is_empty() && !is_answer && context.now >= self.headers.next_tags_at;
+        if is_due && self.should_answer_branch(context) {
+            self.headers.next_tags_at = next_answer_at;
+            self.send_event_tags(context, &earlier, true);
         }
     }
 
-    pub(super) fn compare_headers(&mut self, headers: &[SignedHeader]) {
+    pub(super) fn compare_headers(&mut self, context: &mut Context, headers: &[SignedHeader]) {
         for &signed in headers.iter().take(MAX_HEADER_COUNT) {
-            self.compare_header(signed);
+            self.compare_header(context, signed);
         }
     }
 
     /// Keeps the proof if `signed` is authentic and conflicts with a held header. Returns whether one has its id.
-    fn compare_header(&mut self, signed: SignedHeader) -> bool {
-        let Some((held, key)) = self.evidence.headers.history.find_header(signed.header.id) else { return false };
-        let proof = ForkProof::new(*self.ledger.group(), key, [held, signed]);
-        if !self.evidence.proofs.contains_key(&key) && proof.verify(&*self.verifier) {
-            self.record_fork_proof(proof);
+    fn compare_header(&mut self, context: &mut Context, signed: SignedHeader) -> bool {
+        let Some((held, key)) = self.headers.history.find_header(signed.header.id) else { return false };
+        let proof = ForkProof::new(*context.ledger.group(), key, [held, signed]);
+        if !self.proofs.contains_key(&key) && proof.verify(context.verifier) {
+            self.record_fork_proof(context, proof);
         }
         true
     }
