@@ -6,3 +6,5 @@
 - **Symptom.** The wallet says "This device has no ticket with money left", and offers no form. With 1.00 left on each of the ticket and the top-up, it says
   "You can spend at most 1.00 EUR". The value is not lost: `huddle buy` pays 3.00 in both cases.
 - **Cause,** from reading. A deleted visit has no `GET …/balance`, so `openPurchaseForm` drops the preview's `spendable_balance` and does not ask the stall for refunds.
+- **Fix.** The preview counts a deleted visit's top-ups, and the form lists the stall again if the device has used it.
+- **Test.** The browser test that names bug 1461.

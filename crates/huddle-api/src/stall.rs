@@ -91,6 +91,11 @@ impl GroupClient {
         fetch_json(self.build_request(Method::POST, "/reopen")).await
     }
 
+    /// Returns the stall at which this one's customers can pay now: this one, or a failover stall if its till is silent.
+    pub async fn find_serving_stall(&self) -> Result<Status> {
+        fetch_json(self.build_request(Method::POST, "/serving-stall")).await
+    }
+
     /// Returns the stall's code with the price of one order.
     pub async fn create_price_code(&self, price: NewPrice) -> Result<PriceCodeView> {
         fetch_json(self.build_request(Method::POST, "/price-codes").json(&price)).await

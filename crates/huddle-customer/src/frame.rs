@@ -64,6 +64,10 @@ pub enum Frame {
     },
     /// A voter's results, for every customer in range.
     Share(ResultShare),
+    /// Other staff's answer to a `Hello` while the till is silent: another stall of the vendor.
+    Redirect(Box<huddle_types::StallCode>),
+    /// A sealed invite to that stall, for one of the other staff: see [`crate::Standby::send_invite`].
+    Invite(Vec<u8>),
 }
 
 /// How a query names its session.
@@ -129,7 +133,7 @@ pub enum Subject {
     Source(SourceQuery),
     /// The result of a purchase's first request, which any device of the customer's key may have signed.
     Purchase(PurchaseId),
-    /// Whether the customer's key has joined the stall as a member.
+    /// Whether the customer's key may have paid an id that the stall's sales index lacks.
     Account(PublicKey),
 }
 

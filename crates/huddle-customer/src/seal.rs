@@ -64,12 +64,12 @@ pub struct Session {
     open_key: Hash,
 }
 
-fn seal_value(key: &Hash, value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn seal_value(key: &Hash, value: &impl Serialize) -> Vec<u8> {
     let cipher = Aes256GcmSiv::new(&key.0.into());
     cipher.encrypt(&Nonce::default(), &codec::encode(value)[..]).expect("a frame is far below the cipher's limit")
 }
 
-fn unseal_value<T: Serialize + DeserializeOwned>(key: &Hash, ciphertext: &[u8]) -> Option<T> {
+pub(crate) fn unseal_value<T: Serialize + DeserializeOwned>(key: &Hash, ciphertext: &[u8]) -> Option<T> {
     codec::decode(&Aes256GcmSiv::new(&key.0.into()).decrypt(&Nonce::default(), ciphertext).ok()?).ok()
 }
 

@@ -107,9 +107,11 @@ pub enum Output {
         /// The result of its first request, if one has a record so far.
         result: Option<SaleResult>,
     },
+    /// The stall is silent, and its staff offer this verified stall of the same vendor for the unsigned purchases.
+    Redirect(Box<StallCode>),
     /// The answer to [`Visit::query_account`].
     AccountStatus {
-        /// Whether the key has or had an account.
+        /// Whether the key has had an account, or the vendor has a stall beside this one.
         has_account: bool,
     },
 }
@@ -280,6 +282,7 @@ impl Visit {
                     let open = ciphertexts.iter().rev().find_map(|ciphertext| self.session.unseal_open(ciphertext));
                     open.into_iter().for_each(|open| self.handle_open(now, peer, open));
                 }
+                Ok(Frame::Redirect(code)) => self.handle_redirect(now, code),
                 Ok(Frame::Share(share)) => self.handle_share(now, peer, &share),
                 _ => {}
             },
@@ -296,6 +299,18 @@ impl Visit {
                     (inquiry.due_at, inquiry.should_send_request) = (inquiry.due_at.max(Some(sent_at + wait)), false);
                 }
             }
+        }
+    }
+
+    /// Anyone can replay a redirect, so a till that answers the first `Hello` prevails.
+    fn handle_redirect(&mut self, now: Instant, code: Box<StallCode>) {
+        if self.hello.is_some_and(|(_, attempt_count)| attempt_count > 1)
+            && self.get_stall_state(now) == StallState::Unheard
+            && code.has_same_vendor(&self.code)
+            && code.genesis != self.code.genesis
+            && code.verify(&*self.verifier)
+        {
+            self.outputs.push_back(Output::Redirect(code));
         }
     }
 

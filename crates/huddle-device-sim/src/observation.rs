@@ -1,13 +1,14 @@
 //! Reads every device as a client that polls would, and passes what it sees to the oracles.
 
-use huddle_engine::{EntryPage, PageQuery, Status, SubmissionState, SubmissionView};
+use std::collections::btree_map::Entry;
+
+use huddle_engine::{EntryPage, PageQuery, Phase, Status, SubmissionState, SubmissionView};
 use huddle_node::{Group, Node};
 
 use crate::oracles;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
 pub fn observe_devices(world: &mut World) {
-    oracles::requests::check_sent_frames(world);
     for device in 0..world.devices.len() {
         if world.devices[device].node.is_none() {
             world.history.observations.retain(|&(id, _), _| id != device);
@@ -21,6 +22,7 @@ pub fn observe_devices(world: &mut World) {
             }
         }
     }
+    oracles::requests::check_sent_frames(world);
 }
 
 /// Returns the index of the group of `status`, and adds the group if it is new.
@@ -36,7 +38,12 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             member_devices: Default::default(),
             intact_members: Default::default(),
             roster: (status.epoch, status.voters.clone()),
-            members: world.users.iter().position(|user| user.key == status.key).into_iter().collect(),
+            members: world
+                .users
+                .iter()
+                .position(|user| user.key == status.key && !status.is_customer)
+                .into_iter()
+                .collect(),
         });
         world.groups.len() - 1
     })
@@ -51,6 +58,13 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     }
     if status.epoch > known_group.roster.0 && !status.is_visit {
         known_group.roster = (status.epoch, status.voters.clone());
+    }
+    // Staff open and join a failover stall with no call.
+    if !status.is_customer && status.stall.as_ref().is_some_and(|stall| stall.failover_for.is_some()) {
+        world.groups[group].members.insert(user);
+        if status.phase == Phase::Voting {
+            crate::actions::stalls::publish_codes(world, device, group);
+        }
     }
     let text = describe_status(world, status);
     let observation = world.history.observations.entry((device, group)).or_default();
@@ -108,6 +122,23 @@ fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
 
 /// Records that `device` has shown `view` for the submission at `index` of the history.
 pub fn record_answer(world: &mut World, device: DeviceId, group: GroupIndex, index: usize, view: &SubmissionView) {
+    if let Some(failover_id) = view.failover_group_id {
+        let Some(Ok(status)) = world.query_node(device, |node| node.get_group(failover_id)?.get_status()) else {
+            return;
+        };
+        let failover = register_group(world, &status);
+        if let Entry::Vacant(entry) = world.history.submissions[index].answers.entry(failover) {
+            entry.insert(None);
+            world.count("answer.moved");
+        }
+        return record_answer(
+            world,
+            device,
+            failover,
+            index,
+            &SubmissionView { failover_group_id: None, ..view.clone() },
+        );
+    }
     let mut parts = vec![format!("{:?}", view.state)];
     parts.extend(view.is_withdrawn.then(|| "withdrawn".to_owned()));
     parts.extend(view.position.map(|position| format!("at {position}")));

@@ -8,6 +8,7 @@ const SEED_COUNT: u64 = 64;
 /// The seeds must reach each of these, or else they show little.
 const REQUIRED_COUNTS: &[&str] = &[
     "answer.applied.ok",
+    "answer.moved",
     "answer.rejected.draw_overlap",
     "answer.repeated_on_other_device",
     "call.buy.crashed",
@@ -20,6 +21,7 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.debts.expenses",
     "checked.debts.foreign_pending_entry",
     "checked.deletion",
+    "checked.failover",
     "checked.intent.join",
     "checked.intent.leave",
     "checked.late_refund",

@@ -112,8 +112,22 @@ impl NewGroup {
 
     /// Like [`Self::new`], for a stall of the vendor `identity` that replaces `previous_group`.
     pub fn new_stall(config: &Config, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Self> {
+        Self::sign_stall(config, identity, previous_group, Genesis::compute_key_commitment)
+    }
+
+    /// Like [`Self::new_stall`], for a stall that serves the customers of `origin` while its till is silent.
+    pub fn new_failover_stall(config: &Config, identity: &VendorIdentity, origin: GroupId) -> Result<Self> {
+        Self::sign_stall(config, identity, Some(origin), Genesis::compute_failover_salt)
+    }
+
+    fn sign_stall(
+        config: &Config,
+        identity: &VendorIdentity,
+        previous_group: Option<GroupId>,
+        compute_salt: fn(&GroupKey) -> [u8; 16],
+    ) -> Result<Self> {
         let group = Self::new(config, GroupSettings::default())?;
-        let salt = Genesis::compute_key_commitment(&group.group_key);
+        let salt = compute_salt(&group.group_key);
         let genesis = identity.sign_stall(Genesis { salt, ..group.genesis }, previous_group);
         genesis.check_limits().map_err(Error::for_parameter("vendor"))?;
         Ok(Self { genesis, ..group })

@@ -33,10 +33,11 @@ impl StallListing {
 
     /// Returns the items for the stall `own_id`, once per change of the known stalls. A stall with a successor needs no
     /// item, because that names it. Its till is usually lost and would never answer, so it gets its items only once
-    /// `voter_heard_at` follows the change.
+    /// `voter_heard_at` follows the change. A failover stall is no successor: a till must learn of it as soon as it returns.
     pub fn poll_items(&mut self, own_id: &GroupId, voter_heard_at: Option<Instant>) -> Vec<Item> {
         let is_replaced = |id: GroupId| self.known_stalls.iter().any(|each| get_previous_group(each) == Some(id));
-        if self.is_submitted || is_replaced(*own_id) && voter_heard_at <= Some(self.changed_at) {
+        let has_successor = self.known_stalls.iter().any(|each| each.get_replaced_stall() == Some(*own_id));
+        if self.is_submitted || has_successor && voter_heard_at <= Some(self.changed_at) {
             return Vec::new();
         }
         self.is_submitted = true;

@@ -195,4 +195,9 @@ pub trait TicketStore: Send + Sync {
 
     /// Syncs `statement`, the proof file which shows that `group` gave ticket value back. It replaces the group's last.
     fn save_evidence(&self, group: &GroupId, statement: &str) -> Result<()>;
+
+    /// Returns whether another device has held this device's key, and so may have paid a stall as a customer without an account.
+    fn is_key_imported(&self) -> bool {
+        false
+    }
 }

@@ -195,6 +195,24 @@ private suspend fun testVendor(network: Network, program: String) {
     staffNode.deleteGroup(staff.getId(), shouldDiscardLastCopy = true)
 }
 
+private suspend fun testFailover(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    runProgram(program, "issuer", "create-key", keyFile)
+    val (tillNode, staffNode, customer) = listOf("till", "staff", "customer").map(network::openUdpNode)
+    val stall = tillNode.openStall(runProgram(program, "issuer", "vendor", "Tacos", "--key", keyFile))
+    val staff = staffNode.joinGroup(stall.createInvite(), "Tia")
+    staff.waitForPhase(listOf(Phase.FOLLOWING))
+    val code = stall.createStallCode()
+    customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
+    tillNode.stopNode()
+    val visit = customer.payStall(code, "", "order-1", 450u, "")
+    visit.waitUntilApplied("order-1")
+    val failover = staffNode.findServingStall(staff)
+    assertEquals(failover.getId(), visit.getSubmission("order-1").failoverGroupId)
+    assertEquals(stall.getId(), failover.getStatus().stall?.failoverFor)
+    failover.waitForBalance(450)
+}
+
 private suspend fun testLateSale(network: Network, program: String) {
     val keyFile = "${network.directory}/issuer.key"
     runProgram(program, "issuer", "create-key", keyFile)
@@ -340,6 +358,7 @@ fun main(arguments: Array<String>): Unit = runBlocking {
         "debts_and_continuation" to { testDebtsAndContinuation(it) },
         "stall" to { testStall(it, program) },
         "vendor" to { testVendor(it, program) },
+        "failover" to { testFailover(it, program) },
         "late_sale" to { testLateSale(it, program) },
         "ticket_choice_and_blocking" to { testTicketChoiceAndBlocking(it, program) },
         "timeouts_and_deletion" to { testTimeoutsAndDeletion(it) },

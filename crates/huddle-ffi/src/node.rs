@@ -76,6 +76,12 @@ impl HuddleNode {
         self.0.reopen_stall(&stall.0).map(HuddleGroup).map_err(convert_error)
     }
 
+    /// Returns the stall at which the customers of `stall` can pay now, for a price code. That is `stall`, unless its only
+    /// voter is silent for 2 s. This staff device then uses a failover stall, and opens one if need be.
+    pub async fn find_serving_stall(&self, stall: &HuddleGroup) -> Result<HuddleGroup> {
+        self.0.find_serving_stall_async(&stall.0).await.map(HuddleGroup).map_err(convert_error)
+    }
+
     /// Like `HuddleGroup.exportStatement`. On a vendor's staff, the file also signs the ticket blocks that this device
     /// holds and the operator's `challenge`, `huddle-challenge:...`.
     pub fn export_statement(&self, stall: &HuddleGroup, challenge: Option<String>) -> Result<StatementView> {

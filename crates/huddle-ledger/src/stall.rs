@@ -36,6 +36,14 @@ impl Ledger {
             && is_stall_of_same_vendor(stall, &self.genesis)
     }
 
+    /// Returns whether `key` may have paid this vendor under an id that the sales index lacks: through an account here, or at
+    /// a stall that runs beside this one.
+    pub fn may_lack_purchases(&self, key: &PublicKey) -> bool {
+        self.find_account_id(key).is_some()
+            || self.genesis.get_failover_origin().is_some()
+            || !self.state.v5_extension.listed_stalls.is_empty()
+    }
+
     /// Returns whether the balance of `account` belongs to a vendor, and not to the account's key.
     pub(crate) fn is_vendor_account(&self, account: AccountId) -> bool {
         self.genesis.extension.vendor.is_some() && self.genesis.get_takings_account() == Some(account)

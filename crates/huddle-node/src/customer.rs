@@ -9,6 +9,7 @@
 mod exchange;
 mod funds;
 mod records;
+mod redirect;
 mod steps;
 mod tables;
 mod views;
@@ -183,6 +184,14 @@ impl Customer {
             }
             exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
         }
+        let take_redirect =
+            |(&group_id, exchange): (&GroupId, &mut Exchange)| Some((group_id, exchange.redirect.take()?));
+        for (group_id, code) in Vec::from_iter(state.exchanges.iter_mut().filter_map(take_redirect)) {
+            if state.redirect_purchases(context, now, group_id, &code) {
+                changed_ids.push(group_id);
+                self.changes.send_replace(());
+            }
+        }
         state.drop_quiet_exchanges(context, now, MAX_LISTENING_COUNT);
         changed_ids
     }
@@ -274,7 +283,13 @@ impl Customer {
                 let tables = context.store.lock_tables();
                 let is_open = tables.customer.open_stalls.contains(&group_id);
                 let is_listed = tables.is_visit_listed(group_id);
+                let record = tables.customer.get_purchases(group_id).by_id.get(id);
+                let stall_id = record.map_or(group_id, |record| tables.customer.resolve_purchase(group_id, record).0);
                 drop(tables);
+                if let Some(exchange) = state.exchanges.get_mut(&stall_id).filter(|_| stall_id != group_id) {
+                    exchange.restart_retries(now);
+                    context.environment.schedule_deadline(now);
+                }
                 if is_open || !is_listed {
                     record_code(state, context, group_id, code);
                     state.get_exchange(context, group_id, now)?.restart_retries(now);
@@ -282,7 +297,7 @@ impl Customer {
                 return Ok(());
             }
             if let Some(vendor) = &code.genesis.extension.vendor {
-                check_other_visits(context, vendor.key, group_id, id, is_new_id)?;
+                check_vendor_visits(context, vendor.key, group_id, id, is_new_id, order.is_independent)?;
             }
             let is_refreshed = state.exchanges.get(&group_id).is_some_and(|exchange| exchange.get_refresh_state(now).1);
             let is_covered = check_funds(context, code, group_id, &order, is_refreshed)?;
@@ -334,9 +349,12 @@ impl Customer {
     pub fn end_visit(&self, context: &Context, group_id: GroupId, visit_state: VisitState) -> Result<()> {
         self.update_stall(context, group_id, |_, _| {
             let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
-            let withdraw =
-                |each: &PurchaseRecord| Row::Purchase(group_id, Box::new(each.withdraw(Rejection::Lapsed, now_ms)));
-            let mut rows = Vec::from_iter(tables.customer.get_purchases(group_id).iter_unsigned().map(withdraw));
+            let end_purchase = |record: &PurchaseRecord| match record.progress {
+                Progress::Unsigned => record.withdraw(Rejection::Lapsed, now_ms),
+                _ => PurchaseRecord { is_left: true, ..record.clone() },
+            };
+            let records = tables.customer.get_purchases(group_id).iter_open().map(end_purchase);
+            let mut rows = Vec::from_iter(records.map(|record| Row::Purchase(group_id, Box::new(record))));
             rows.extend(tables.build_visit_row(group_id, |visit| visit.state = visit_state));
             drop(tables);
             context.store.commit_rows(&rows)
@@ -361,6 +379,7 @@ impl Customer {
             group_id,
             visit: tables.customer.visits.get(&group_id).ok_or(Error::UnknownGroup(group_id))?,
             purchases: tables.customer.get_purchases(group_id),
+            tables: &tables.customer,
             tickets: &tickets,
             device_key: &context.secret_key,
             is_stall_heard: exchange.is_some_and(|each| each.is_stall_heard(now)),
@@ -478,12 +497,31 @@ pub(crate) fn check_other_visits(
     id: &SubmissionId,
     is_new_id: bool,
 ) -> Result<()> {
+    check_vendor_visits(context, vendor, group_id, id, is_new_id, false)
+}
+
+/// Like [`check_other_visits`]. A further order, which `is_independent` marks, does not wait for the failover stalls of `group_id`.
+fn check_vendor_visits(
+    context: &Context,
+    vendor: PublicKey,
+    group_id: GroupId,
+    id: &SubmissionId,
+    is_new_id: bool,
+    is_independent: bool,
+) -> Result<()> {
     let tables = context.store.lock_tables();
     let find_state = |other_id: GroupId| {
         let visit = tables.customer.visits.get(&other_id).filter(|_| other_id != group_id)?;
         (visit.code.genesis.extension.vendor.as_ref()?.key == vendor).then_some(visit.state)
     };
-    let mut open_stalls = tables.customer.open_stalls.iter().copied();
+    let is_failover = |other_id: &GroupId| {
+        tables
+            .customer
+            .visits
+            .get(other_id)
+            .is_some_and(|visit| visit.code.genesis.get_failover_origin() == Some(group_id))
+    };
+    let mut open_stalls = tables.customer.open_stalls.iter().copied().filter(|id| !(is_independent && is_failover(id)));
     if let Some(other_id) = open_stalls.find(|&other_id| find_state(other_id) == Some(VisitState::Open)) {
         return Err(EngineError::PurchasePending(other_id).into());
     }

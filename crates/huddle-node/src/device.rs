@@ -15,6 +15,7 @@ use crate::device_store::{DeviceStore, Durability, Row};
 use crate::directory::{DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, check_existence, load_key, store_key};
 use crate::environment::{Environment, Worker};
 use crate::error::Result;
+use crate::failover::Failover;
 use crate::group::{Group, MIN_PAUSE};
 use crate::migration::migrate_grow_only_files;
 use crate::node::NodeConfig;
@@ -46,6 +47,7 @@ pub struct Device {
     quota_bytes: u64,
     pub(crate) groups: RwLock<BTreeMap<GroupId, Group>>,
     pub(crate) proof_carrier: Mutex<ProofCarrier>,
+    pub(crate) failover: Failover,
     /// Locked during a change to the set of running groups.
     pub(crate) is_open: Mutex<bool>,
     /// Held while a stall is founded and becomes the current one, so that concurrent calls found only one.
@@ -104,6 +106,7 @@ impl Device {
         let device = Arc::new(Self {
             groups: RwLock::new(group_ids.into_iter().map(|id| (id, Group::new(id, context.clone()))).collect()),
             proof_carrier: Mutex::new(ProofCarrier::load_blocks(&context.store)),
+            failover: Failover::new(context.environment.create_worker("huddle-failover")),
             maintenance_worker: context.environment.create_worker("huddle-maintain"),
             context,
             quota_bytes: config.quota_bytes,
@@ -132,6 +135,7 @@ impl Device {
         frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
         // An engine measures the airtime that other groups use from their frames.
         self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
+        self.failover.advance_watches(self, frames);
         for group_id in self.context.customer.handle_frames(&self.context, frames) {
             // Former staff have a store of a stall that they pay as customers.
             self.groups.read().get(&group_id).into_iter().for_each(Group::notify_watchers);
@@ -143,6 +147,7 @@ impl Device {
         let (environment, groups) = (&self.context.environment, self.list_responsive_groups());
         groups.iter().for_each(Group::handle_timeout);
         self.context.customer.handle_timeout(&self.context);
+        self.failover.advance_watches(self, &[]);
         if let Some(deadline) =
             self.proof_carrier.lock().carry_proofs(environment.read_monotonic(), &groups, &self.context)
         {
@@ -156,6 +161,7 @@ impl Device {
         *self.is_open.lock() = false;
         self.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
         self.context.customer.close(&self.context);
+        self.failover.close();
         self.context.tickets.close();
         self.context.store.close();
         if let Err(error) = self.context.directory.release_lock() {

@@ -19,6 +19,7 @@ mod device_store;
 mod directory;
 mod environment;
 mod error;
+mod failover;
 mod group;
 mod known_stalls;
 mod migration;

@@ -3,6 +3,7 @@
 mod attestation;
 mod continuation;
 mod deletion;
+mod failover;
 mod migration;
 mod purchases;
 mod stall;

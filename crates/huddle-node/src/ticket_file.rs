@@ -190,6 +190,10 @@ impl TicketFile {
 }
 
 impl TicketStore for TicketFile {
+    fn is_key_imported(&self) -> bool {
+        self.store.lock_tables().is_key_imported()
+    }
+
     fn list_tickets(&self) -> Vec<HeldTicket> {
         self.state.lock().as_ref().map_or_else(|_| Vec::new(), |state| state.tickets.clone())
     }

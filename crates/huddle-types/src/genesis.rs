@@ -10,6 +10,8 @@ use crate::{
 
 /// Starts a salt that commits to the group key. A random salt has this prefix with probability 2^-40.
 const KEY_COMMITMENT_PREFIX: &[u8] = b"keyed";
+/// The same in a failover stall.
+const FAILOVER_PREFIX: &[u8; KEY_COMMITMENT_PREFIX.len()] = b"spare";
 
 /// A group's immutable parameters. Its hash is the [`GroupId`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,9 +207,28 @@ impl Genesis {
         salt
     }
 
+    /// Like [`Self::compute_key_commitment`], for a stall that is a failover for its [`VendorProof::previous_group`].
+    pub fn compute_failover_salt(group_key: &GroupKey) -> [u8; 16] {
+        let mut salt = Self::compute_key_commitment(group_key);
+        salt[..FAILOVER_PREFIX.len()].copy_from_slice(FAILOVER_PREFIX);
+        salt
+    }
+
+    /// Returns the stall whose customers this one serves while its till is silent. It does not replace that stall.
+    pub fn get_failover_origin(&self) -> Option<GroupId> {
+        self.extension.vendor.as_ref().filter(|_| self.salt.starts_with(FAILOVER_PREFIX))?.previous_group
+    }
+
+    /// Returns the stall that this one replaces.
+    pub fn get_replaced_stall(&self) -> Option<GroupId> {
+        self.extension.vendor.as_ref().filter(|_| !self.salt.starts_with(FAILOVER_PREFIX))?.previous_group
+    }
+
     /// Returns false if `salt` commits to a key other than `group_key`.
     pub fn accepts_group_key(&self, group_key: &GroupKey) -> bool {
-        !self.salt.starts_with(KEY_COMMITMENT_PREFIX) || self.salt == Self::compute_key_commitment(group_key)
+        let (prefix, commitment) = self.salt.split_at(KEY_COMMITMENT_PREFIX.len());
+        ![KEY_COMMITMENT_PREFIX, FAILOVER_PREFIX].contains(&prefix)
+            || Self::compute_key_commitment(group_key).ends_with(commitment)
     }
 
     /// Returns the group's id.

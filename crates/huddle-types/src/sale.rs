@@ -30,6 +30,14 @@ define_byte_array!(
     12
 );
 
+impl PurchaseTag {
+    /// Returns the tag of the submission `id`, which every device of `device_key` computes alike and nobody else can.
+    pub fn compute(device_key: &SecretKey, id: &str) -> Self {
+        let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", &id));
+        Self(Hash::compute("huddle/purchase-tag", &signature).truncate())
+    }
+}
+
 impl PurchaseId {
     /// Returns the id in `group` of the purchase with this `tag`, `amount` and `memo`.
     pub fn compute(group: &GroupId, tag: PurchaseTag, amount: Amount, memo: &Memo) -> Self {

@@ -56,6 +56,13 @@ impl StallCode {
         Hash::compute("huddle/stall-code", &(group, self.exchange_key, self.epoch, self.roster_digest))
     }
 
+    /// Returns whether both stalls pay their takings to one vendor of one issuer.
+    pub fn has_same_vendor(&self, other: &Self) -> bool {
+        let get_keys =
+            |code: &Self| code.genesis.extension.vendor.as_ref().map(|vendor| (code.genesis.issuer, vendor.key));
+        get_keys(self).is_some() && get_keys(self) == get_keys(other)
+    }
+
     /// Returns whether `genesis` is valid and accepts sale requests, and its vendor, if any, signed the code.
     pub fn verify(&self, verifier: &dyn Verifier) -> bool {
         let is_signed_by = |key| self.signature.is_some_and(|each| verifier.verify(key, &self.compute_digest(), &each));
@@ -70,15 +77,8 @@ impl StallCode {
 pub struct CustomerCode {
     /// The stall to pay.
     pub stall: StallCode,
-    /// Up to [`Self::MAX_FAILOVER_STALLS`] other stalls of the vendor, for a purchase that `stall` does not answer.
-    pub failover_stalls: Vec<StallCode>,
     /// The order to pay for, which only `stall` accepts.
     pub price: Option<Price>,
-}
-
-impl CustomerCode {
-    /// The limit of `failover_stalls`.
-    pub const MAX_FAILOVER_STALLS: usize = 2;
 }
 
 define_text_form!(CustomerCode, "stall");

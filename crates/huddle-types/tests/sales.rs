@@ -90,6 +90,6 @@ fn code_of_a_vendors_stall_needs_its_signature() {
     assert!(stall.verify(&DirectVerifier));
     assert!(!StallCode { exchange_key: ExchangeKey([9; 32]), ..stall.clone() }.verify(&DirectVerifier));
     assert!(!StallCode { signature: None, ..stall.clone() }.verify(&DirectVerifier));
-    let code = CustomerCode { stall, failover_stalls: Vec::new(), price: Some(Price::new(450, 1, 2)) };
+    let code = CustomerCode { stall, price: Some(Price::new(450, 1, 2)) };
     assert_eq!(code.to_string().parse(), Ok(code));
 }

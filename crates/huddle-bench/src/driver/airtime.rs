@@ -52,6 +52,7 @@ impl FrameClassifier {
             Frame::Open { roster: None, .. } => "open",
             Frame::Open { roster: Some(_), .. } => "roster",
             Frame::Share(_) => "share",
+            Frame::Redirect(_) | Frame::Invite(_) => "failover",
         })
     }
 }

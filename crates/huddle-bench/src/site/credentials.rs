@@ -59,7 +59,7 @@ impl Plan {
             return Ok((engine.create_invite(now)?, None));
         }
         engine.save_vendor_seed(now, self.derive_vendor(group).seed)?;
-        let code = CustomerCode { stall: engine.create_customer_code(now)?, failover_stalls: Vec::new(), price: None };
+        let code = CustomerCode { stall: engine.create_customer_code(now)?, price: None };
         Ok((engine.create_invite(now)?, Some(code)))
     }
 

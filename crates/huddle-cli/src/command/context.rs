@@ -10,7 +10,9 @@ use huddle_types::{Currency, GroupId, PublicKey, are_names_confusable, fold_name
 use tokio::sync::Mutex;
 
 use super::format::format_account;
-use super::group_selection::{find_unsynced_group, is_selected_by_id, may_select_visit, select_group};
+use super::group_selection::{
+    find_unsynced_group, get_failover_origin, is_selected_by_id, may_select_visit, select_group,
+};
 use super::history::NOT_CURRENT_NOTICE;
 use super::output::{Output, build_error};
 use super::submission::POLL_INTERVAL;
@@ -61,6 +63,34 @@ impl Context {
 
     pub fn connect_node(&self) -> Result<Client> {
         Ok(Client::connect(&self.get_data_directory()?)?)
+    }
+
+    /// Like [`Self::connect_group`], but a stall and its failover stalls count as one, unless `--group` is an id. Returns the
+    /// selected group, and its failover stalls on this device.
+    pub async fn connect_stall(&self) -> Result<(GroupContext, Vec<GroupContext>)> {
+        let client = self.connect_node()?;
+        let (mut list, selector) = (client.list_stored_groups().await?, self.group.as_deref());
+        let ids = Vec::from_iter(list.groups.iter().map(|status| status.group_id));
+        let has_origin = |status: &mut Status| {
+            get_failover_origin(status).is_some_and(|id| ids.contains(&id))
+                && !is_selected_by_id(status.group_id, selector)
+        };
+        let mut failovers = Vec::from_iter(list.groups.extract_if(.., has_origin));
+        if failovers.is_empty() {
+            return Ok((self.connect_group().await?, Vec::new()));
+        }
+        let status = select_group(&list, selector)?;
+        failovers.retain(|each| {
+            get_failover_origin(each) == Some(status.group_id) && !is_selected_by_id(status.group_id, selector)
+        });
+        let connect = |status| GroupContext::new(self, &client, status);
+        Ok((connect(status.clone())?, failovers.into_iter().map(connect).collect::<Result<_>>()?))
+    }
+
+    /// Returns the stall at which the customers of the selected one can pay now.
+    pub async fn connect_serving_stall(&self) -> Result<GroupContext> {
+        let status = self.connect_stall().await?.0.client.find_serving_stall().await?;
+        GroupContext::new(self, &self.connect_node()?, status)
     }
 
     pub async fn connect_group(&self) -> Result<GroupContext> {

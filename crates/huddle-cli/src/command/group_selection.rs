@@ -27,6 +27,10 @@ pub fn get_vendor(status: &Status) -> Option<PublicKey> {
     status.stall.as_ref()?.vendor
 }
 
+pub fn get_failover_origin(status: &Status) -> Option<GroupId> {
+    status.stall.as_ref()?.failover_for
+}
+
 fn has_same_vendor(status: &Status, other: &Status) -> bool {
     get_vendor(status).is_some() && get_vendor(status) == get_vendor(other)
 }
@@ -120,8 +124,11 @@ pub fn select_group<'a>(list: &'a GroupList, selector: Option<&str>) -> Result<&
             Err(build_error("unknown_group", "this node is in no group; run `huddle create` or `huddle join`"))
         }
         _ => {
-            let choices: Vec<_> =
-                candidates.iter().map(|status| format!("{:.8} ({})", status.group_id, status.settings.name)).collect();
+            let format_choice = |status: &&Status| {
+                let role = if get_failover_origin(status).is_some() { ", failover" } else { "" };
+                format!("{:.8} ({}{role})", status.group_id, status.settings.name)
+            };
+            let choices = Vec::from_iter(candidates.iter().map(format_choice));
             Err(build_error("ambiguous_group", format!("pass --group with one of {}", choices.join(", "))))
         }
     }

@@ -98,7 +98,7 @@ pub struct CodeKindOption {
 
 impl InviteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.connect_group().await?.client;
+        let client = context.connect_stall().await?.0.client;
         let query = StallCodeQuery { with_ledger: self.kind.with_ledger };
         let view =
             if self.stall { client.create_stall_code_of_kind(query).await? } else { client.create_invite().await? };

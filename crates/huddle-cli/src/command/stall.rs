@@ -4,7 +4,7 @@ use anyhow::Result;
 use huddle_api::{NewPrice, NewStall, Order, SalesQuery};
 use huddle_engine::{EntryPage, EntryResult, EntryView, LateSaleView, PageQuery, Status};
 
-use super::context::Context;
+use super::context::{Context, GroupContext};
 use super::files::read_secret_argument;
 use super::format::{append_copy_notice, format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
@@ -64,9 +64,9 @@ impl StallCommand {
                 let stall = NewStall { vendor: read_secret_argument(vendor)? };
                 report_opening(context, &context.connect_node()?.open_stall(&stall).await?)
             }
-            Self::Reopen => report_opening(context, &context.connect_group().await?.client.reopen_stall().await?),
+            Self::Reopen => report_opening(context, &context.connect_stall().await?.0.client.reopen_stall().await?),
             Self::Price { amount, qr, kind: CodeKindOption { with_ledger } } => {
-                let group = context.connect_group().await?;
+                let group = context.connect_serving_stall().await?;
                 let view = group
                     .client
                     .create_price_code(NewPrice { amount: group.parse_amount(&amount)?, with_ledger })
@@ -128,8 +128,25 @@ async fn show_late_sales(context: &Context) -> Result<()> {
     Ok(())
 }
 
+/// A position belongs to one stall, so JSON and a cursor need `--group` once there is a failover stall.
 async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
-    let group = context.connect_group().await?;
+    let (group, failovers) = match context.output.is_json || cursor.is_some() {
+        true => (context.connect_group().await?, Vec::new()),
+        false => context.connect_stall().await?,
+    };
+    let (page, mut text) = read_sales(&group, limit, cursor).await?;
+    if !failovers.is_empty() {
+        text = format!("At the stall {:.8}:\n{text}", group.status.group_id);
+    }
+    for failover in failovers {
+        let (_, table) = read_sales(&failover, limit, None).await?;
+        text += &format!("\n\nAt its failover stall {:.8}:\n{table}", failover.status.group_id);
+    }
+    context.output.print_value(&page, text)
+}
+
+/// Returns up to `limit` sales and refunds below `cursor`, and their table.
+async fn read_sales(group: &GroupContext, limit: usize, cursor: Option<u64>) -> Result<(EntryPage, String)> {
     let mut page = EntryPage { entries: Vec::new(), next_cursor: cursor.unwrap_or(u64::MAX), is_current: true };
     while page.entries.len() < limit {
         let (cursor, limit) = (Some(page.next_cursor), Some(limit - page.entries.len()));
@@ -169,5 +186,5 @@ async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Res
     if !page.is_current {
         text += &format!("\n{NOT_CURRENT_NOTICE}");
     }
-    context.output.print_value(&page, text)
+    Ok((page, text))
 }

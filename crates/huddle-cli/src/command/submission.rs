@@ -94,6 +94,9 @@ impl WaitOptions {
                 if matches!(submission.request, Request::Purchase { .. }) && group.status.stall.is_some() {
                     text += &format!(" Order {}.", format_order_number(position));
                 }
+                text.extend(
+                    submission.failover_group_id.map(|id| format!(" The vendor's failover stall {id:.8} took it.")),
+                );
                 group.output.print_value(&submission, text)
             }
             SubmissionState::Pending if submission.is_withdrawn => {

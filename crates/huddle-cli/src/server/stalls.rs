@@ -16,6 +16,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
     OpenApiRouter::new()
         .routes(routes!(open_stall))
         .routes(routes!(reopen_stall))
+        .routes(routes!(find_serving_stall))
         .routes(routes!(list_previous_stalls))
         .routes(routes!(list_known_stalls))
         .routes(routes!(create_price_code))
@@ -44,6 +45,15 @@ async fn open_stall(State(node): State<Node>, Json(request): Json<NewStall>) -> 
     responses((status = OK, body = Status)))]
 async fn reopen_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
     run_opening(move || node.reopen_stall(&group)).await
+}
+
+/// Get the stall at which this one's customers can pay now, for a price code
+///
+/// That is this stall, unless its only voter is silent for 2 s. A staff device then uses a failover stall, and opens one if need be.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/serving-stall", tag = "stalls", params(GroupPath),
+    responses((status = OK, body = Status)))]
+async fn find_serving_stall(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
+    run_opening(move || node.find_serving_stall(&group)).await
 }
 
 /// List the ids of the stalls that this one replaces, latest first

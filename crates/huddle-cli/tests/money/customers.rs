@@ -114,6 +114,59 @@ async fn commands_of_a_member_keep_working_for_a_customer() {
     till.wait_for_balance(2950).await;
 }
 
+/// The till is killed, and then the first failover's device is paused. Both return, and settlement pays every sale.
+#[tokio::test]
+async fn printed_code_keeps_selling_while_one_of_three_staff_devices_runs() {
+    let mut market = Market::start(Network::start().await).await;
+    let (sam, uma) = (market.network.start_phone("Sam").await, market.network.start_phone("Uma").await);
+    for staff in [&sam, &uma] {
+        staff.run_line(format!("join {} --name {}", market.till.run_text(&["invite"]).await.trim(), staff.name)).await;
+    }
+    let buy = async |market: &Market, id: &str| market.ada.run_line(format!("buy {} 2 --id {id}", market.code)).await;
+    let wait_for_stalls = async |phone: &Phone, count: usize| {
+        let is_following = |status: &Value| status["is_current"] == true && status["missing_entry_count"] == 0;
+        let count_stalls =
+            |list: Value| list["groups"].as_array().unwrap().iter().filter(|each| is_following(each)).count();
+        wait_until(async || count_stalls(phone.run_line("groups").await) >= count).await;
+    };
+    assert_eq!(buy(&market, "first").await["failover_group_id"], Value::Null);
+    market.till.process.kill().await.unwrap();
+    // A customer signs for a till that it has just heard.
+    tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
+    let second = buy(&market, "second").await;
+    assert!(second["failover_group_id"].is_string(), "{second}");
+    assert_eq!(buy(&market, "second").await, second);
+    let price_code = uma.run_line("stall price 3").await["code"].take();
+    market.ada.run_line(format!("buy {} 3", price_code.as_str().unwrap())).await;
+    wait_for_stalls(&uma, 2).await;
+    assert!(uma.run_text(&["stall", "sales"]).await.contains("3.00 EUR"));
+    uma.expect_error(&["refund", "0"], "ambiguous_group").await;
+
+    sam.process.pause().unwrap();
+    tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
+    let third = buy(&market, "third").await;
+    assert!(
+        third["failover_group_id"].is_string() && third["failover_group_id"] != second["failover_group_id"],
+        "{third}"
+    );
+    sam.process.resume().unwrap();
+    market.till = market.network.start_phone("Till").await;
+    wait_for_stalls(&market.till, 3).await;
+
+    let first_id = market.ada.run_line("purchases").await["purchases"][3]["group_id"].take();
+    std::fs::create_dir(market.operator.get_path("all")).unwrap();
+    for (phone, id) in
+        [(&market.till, &first_id), (&sam, &second["failover_group_id"]), (&uma, &third["failover_group_id"])]
+    {
+        let id = id.as_str().unwrap();
+        market.till.run_line(format!("dissolve --group {id}")).await;
+        let path = market.operator.get_path(&format!("all/{id}.json"));
+        let line = format!("statement --group {id} {} --output {}", market.operator.challenge_option, path.display());
+        wait_until(async || phone.run_line(&line).await["is_closed"] == true).await;
+    }
+    assert_eq!(market.settle_files("all").await, (0, "9.00".to_owned(), "41.00".to_owned()));
+}
+
 #[tokio::test]
 async fn visited_stall_is_not_the_default_group_of_a_member() {
     let Market { network: _network, till: _till, code, ada, .. } = Market::start(Network::start().await).await;

@@ -105,3 +105,39 @@ test("a refund appears once the customer asks in range", async (context) => {
   await waitForText(page, "4.00 EUR refunded");
   await waitForText(page, "Left on your ticket45.00 EUR");
 });
+
+test("a payment at a removed stall stays on Home, and the next form names it (bug 1460)", async (context) => {
+  const stall = await openStall(context);
+  await startUnansweredPurchase(stall);
+  await stall.customer.runLine("leave");
+  await stall.customer.runLine("delete");
+  const page = await stall.customer.openWallet();
+  await waitForText(page, "A payment of 5.00 EUR is pending");
+  stall.till.isIsolated = false;
+  await waitUntil(async () => (await stall.customer.runJson("purchases")).purchases[0].state === "paid");
+  await payCode(page, stall.code, "5");
+  await waitForDialogText(page, "You already paid this as order");
+});
+
+test("a refund at a removed stall pays the next order (bug 1461)", async (context) => {
+  const { till, customer, code } = await openStall(context, ["5"]);
+  await till.runLine(`refund ${(await customer.runJson(`buy ${code} 5`)).position}`);
+  await customer.runLine("delete");
+  const page = await customer.openWallet();
+  await payCode(page, code, "3");
+  await readOrder(page, "3.00 EUR");
+});
+
+test("the next form names a payment that is more than a page old (bug 1462)", async (context) => {
+  const { customer, code } = await openStall(context);
+  await customer.runLine(`buy ${code} 9`);
+  for (let index = 0; index < 3; index++) await customer.runLine(`buy ${code} 0.01`);
+  const page = await customer.openWallet();
+  await page.route("**/purchases*", (route) => {
+    const url = new URL(route.request().url());
+    url.searchParams.set("limit", "2");
+    return route.continue({ url: url.href });
+  });
+  await payCode(page, code, "9");
+  await waitForDialogText(page, "You already paid this as order");
+});

@@ -144,3 +144,11 @@ test("the open page of a member that has left shows the dissolution, and a new v
   await ann.runLine("dissolve");
   await page.getByRole("button", { name: "Closing statement" }).waitFor();
 });
+
+test("a fullwidth comma separates two guests (bug 1463)", async (context) => {
+  const page = await (await formGroup(context, ["Ann", "Ben"])).Ann.openWallet();
+  await clickButton(page, "Split");
+  await submitForm(page, { Amount: "12", Guests: "李，王" });
+  await selectTab(page, "Debts");
+  await waitForItem(page, "Who owes whom", "王 (guest) pays", "3.00 EUR");
+});

@@ -55,14 +55,23 @@ export function createActivityRows(group) {
  * @returns {(Element | false)[]}
  */
 export function createSalesRows(group) {
-  return createFeedRows(group, group.sales, group.sales.entries, "No sales yet.");
+  if (group.counters.length === 1) return createFeedRows(group, group.sales, group.sales.entries, "No sales yet.");
+  const sales = group.counters.flatMap((counter) => counter.sales.entries.map((entry) => ({ counter, entry })));
+  sales.sort((left, right) => right.entry.unix_time_ms - left.entry.unix_time_ms);
+  // Without entries, a feed has only its pending refunds and its last row.
+  const feeds = group.counters.map((counter) => createFeedRows(counter, counter.sales, [], false));
+  return [
+    ...feeds.flatMap((rows) => rows.slice(0, -1)),
+    ...sales.map(({ counter, entry }) => createEntryRow(counter, entry)),
+    ...feeds.flatMap((rows) => rows.slice(-1)),
+  ];
 }
 
 /**
  * @param {Group} group
  * @param {EntryFeed} feed
  * @param {Schemas["EntryView"][]} entries The part of `feed` to list. The submissions go between them by time.
- * @param {string} emptyText
+ * @param {string | false} emptyText
  * @returns {(Element | false)[]}
  */
 function createFeedRows(group, feed, entries, emptyText) {
@@ -94,7 +103,8 @@ function createFeedRows(group, feed, entries, emptyText) {
 function isListed(group, { kind, result, counterparty, reason }) {
   // A restart replaces the voter id, which is no change for the member.
   if (kind === "void" || (kind === "voter_removed" && reason === "replaced")) return false;
-  if (group.status.is_customer) return kind === "transfer" || kind === "deposit";
+  // A rejected refund is the staff's mistake, and changes nothing for the customer.
+  if (group.status.is_customer) return kind === "deposit" || (kind === "transfer" && reason !== "refund_too_large");
   const isOwnDeposit = kind === "deposit" && counterparty?.key === group.status.key;
   return result !== "applied" || !(isOwnDeposit || ["resume", "barrier", "suspend", "leave"].includes(kind));
 }
@@ -131,7 +141,7 @@ function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: 
 function createEntryRow(group, entry) {
   const { title, amount, memo, customer } = summarizeEntry(group, entry);
   return createRow({
-    key: entry.position,
+    key: group.getRowKey(entry.position),
     title,
     details: [
       customer,

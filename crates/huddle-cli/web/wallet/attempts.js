@@ -290,10 +290,11 @@ export class FormAttempts {
   /**
    * Throws `warning`, unless there is none or the user has confirmed it.
    * @param {string | undefined} warning
+   * @param {string} label The text of the checkbox.
    * @returns {void}
    */
-  checkWarning(warning) {
-    if (warning && !this.#requestConfirmation(warning, "Add it anyway")) throw new Error(warning);
+  checkWarning(warning, label = "Add it anyway") {
+    if (warning && !this.#requestConfirmation(warning, label)) throw new Error(warning);
   }
 
   /**

@@ -63,6 +63,14 @@ export function findSuccessor(groups, { group_id: groupId, continuation }) {
 }
 
 /**
+ * @param {Schemas["Status"]} status
+ * @returns {string} The id of the stall whose code the customers of this one scan.
+ */
+export function getOriginId({ group_id: groupId, stall }) {
+  return stall?.failover_for ?? groupId;
+}
+
+/**
  * @param {Schemas["MemberView"]} member
  * @returns {boolean} Whether `member` can pay and be paid.
  */
@@ -100,6 +108,8 @@ export class Group extends EventTarget {
   stallCode;
   /** @type {Schemas["Status"] | undefined} The stall on this device that replaces this one. */
   replacement;
+  /** @type {Group[]} This stall, and those that serve the same printed code: its origin and the failover stalls. */
+  counters = [this];
   /** @type {Schemas["Status"] | undefined} The kitty on this device that continues this one. */
   successor;
   /** @type {Schemas["DebtsView"] | undefined} Absent at a stall, unless its members share expenses. */
@@ -124,6 +134,8 @@ export class Group extends EventTarget {
   /** @type {Map<string, Submission>} The submissions whose entries are voids, which state no amount or payee. */
   #voidedSubmissions = new Map();
   #requestRefresh = () => {};
+  /** @type {AbortSignal | undefined} Aborts once this screen must close its stream. */
+  #streamSignal;
 
   /**
    * @param {Schemas["Status"]} status
@@ -161,7 +173,7 @@ export class Group extends EventTarget {
       }
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(
-        () => signal.aborted || this.dispatchEvent(new Event("change")),
+        () => signal.aborted || this.counters.forEach((each) => each.dispatchEvent(new Event("change"))),
         (error) => signal.aborted || onError(error),
       );
       await waitForDelay(MIN_REFRESH_INTERVAL_MS);
@@ -189,6 +201,7 @@ export class Group extends EventTarget {
    * @returns {Promise<void>}
    */
   async #followStream(signal) {
+    this.#streamSignal = signal;
     while (!signal.aborted) {
       try {
         const query = `scope=${this.isStaff() ? "all" : "own"}&cursor=${this.status.log_head.length}`;
@@ -287,18 +300,47 @@ export class Group extends EventTarget {
 
   /** @returns {Promise<void>} */
   async #loadStall() {
-    await this.sales.loadEntries();
-    this.lateSales = await fetchJson("GET", `${this.path}/late-sales`);
+    await this.#loadSales();
     /** @type {Schemas["GroupList"]} */
     const { groups } = await fetchJson("GET", "/v1/groups");
     this.replacement = findReplacement(groups, this.status.group_id);
-    const { epoch } = this.status;
-    if (!this.isOpen() || !this.isHost() || this.replacement) this.stallCode = undefined;
+    for (const status of groups) {
+      if (!status.is_customer && getOriginId(status) === getOriginId(this.status)) await this.loadCounter(status);
+    }
+    const origin = this.counters.find((each) => !each.status.stall?.failover_for && each.isOpen()) ?? this;
+    const { epoch } = origin.status;
+    if (!this.isOpen() || !this.isHost() || this.replacement || this.isClosing()) this.stallCode = undefined;
     else if (this.stallCode?.epoch !== epoch) {
       /** @type {Schemas["InviteView"]} */
-      const { invite } = await fetchJson("POST", `${this.path}/stall-code`);
+      const { invite } = await fetchJson("POST", `${origin.path}/stall-code`);
       this.stallCode = { text: invite, imageUrl: await renderQrCode(invite), epoch };
     }
+  }
+
+  /** @returns {Promise<void>} */
+  async #loadSales() {
+    await this.sales.loadEntries();
+    this.lateSales = await fetchJson("GET", `${this.path}/late-sales`);
+  }
+
+  /**
+   * Adds the stall of `status` to `counters`, or reads its sales again.
+   * @param {Schemas["Status"]} status
+   * @returns {Promise<Group>}
+   */
+  async loadCounter(status) {
+    const counter = this.counters.find((each) => each.status.group_id === status.group_id) ?? new Group(status);
+    if (counter === this) return counter;
+    if (!this.counters.includes(counter)) this.counters.push(counter);
+    counter.status = status;
+    counter.#requestRefresh = () => this.#requestRefresh();
+    if (this.#streamSignal && counter.#streamSignal !== this.#streamSignal)
+      void counter.#followStream(this.#streamSignal);
+    await counter.#loadActivity();
+    await counter.#loadMembers();
+    await counter.#loadReferences();
+    await counter.#loadSales();
+    return counter;
   }
 
   /** @returns {Promise<void>} */
@@ -419,6 +461,19 @@ export class Group extends EventTarget {
   /** @returns {boolean} Whether this account has joined and can still submit. */
   isOpen() {
     return isOpenPhase(this.status.phase);
+  }
+
+  /** @returns {boolean} Whether this device has asked to dissolve the group, and that is pending. */
+  isClosing() {
+    return [...this.submissions.values()].some(({ state, request }) => state === "pending" && "dissolve" in request);
+  }
+
+  /**
+   * @param {number} position
+   * @returns {string | number} A key that differs among `counters`, each of which has its own positions.
+   */
+  getRowKey(position) {
+    return this.status.stall?.failover_for ? `${this.status.group_id}-${position}` : position;
   }
 
   /** @returns {boolean} Whether this device no longer takes part. */

@@ -15,19 +15,31 @@ import { createTicketNotices, describeRestriction, sumRemainders } from "./ticke
 /** @import { Schemas } from "../common/http.js" */
 /** @import { TicketList } from "./tickets.js" */
 
+const REFUND_HINT = "Expecting a refund? Open its stall below while you are near it.";
+
 /**
  * @param {Schemas["GroupList"]} list
  * @param {TicketList} ticketList
  * @param {boolean} hasEvidence Whether a stall has given value back to a ticket.
+ * @param {Schemas["CustomerSummary"]} [summary]
  * @returns {void}
  */
-export function renderHome({ groups, unavailable }, { tickets, error }, hasEvidence) {
+export function renderHome({ groups, unavailable }, { tickets, error }, hasEvidence, summary) {
+  const visits = groups.filter((status) => status.is_visit);
+  // A stall that was removed from the list can still hold value.
+  const heldBalances = visits.some((status) => status.pending_count > 0) ? [] : (summary?.balances ?? []);
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
-  updateChildren("welcome", tickets.length > 0 ? createRemainders(tickets) : createWelcome());
+  updateChildren(
+    "welcome",
+    tickets.length > 0
+      ? [...createRemainders(tickets), visits.length > 0 && createElement("small", {}, REFUND_HINT)]
+      : createWelcome(),
+  );
   updateChildren("home-notices", [
     ...createTicketNotices({ tickets: [], error }),
     ...groups.filter((status) => isPendingShown(status, groups)).map(createPendingNotice),
+    ...heldBalances.filter(({ held }) => held > 0).map(createHeldValueNotice),
   ]);
   updateChildren(
     "ticket-list",
@@ -74,6 +86,15 @@ function createPendingNotice({ settings, is_customer: isCustomer }) {
     ? [`A payment at “${settings.name}” is pending`, HELD_VALUE_TEXT]
     : [`An entry in “${settings.name}” is pending`, "It may still complete, so do not type it in again."];
   return createNotice({ tone: "pending", icon: "clock", title, text });
+}
+
+/**
+ * @param {Schemas["CustomerBalance"]} balance
+ * @returns {Element}
+ */
+function createHeldValueNotice(balance) {
+  const title = `A payment of ${formatMoney(balance.held, balance)} is pending`;
+  return createNotice({ tone: "pending", icon: "clock", title, text: HELD_VALUE_TEXT });
 }
 
 /** @returns {Element[]} */
@@ -126,7 +147,8 @@ function describeRole(status, groups) {
   if (!status.stall && isOpenPhase(status.phase) && status.needed_voter_count > 0) return "Too few members in range";
   if (status.stall && status.phase === "dissolved") return "Closed";
   if (!status.stall || !["voting", "following", "resuming"].includes(status.phase)) return formatCode(status.phase);
-  return status.is_customer ? "Customer" : "Your stall";
+  if (status.is_customer) return "Customer";
+  return status.stall.failover_for ? "Failover" : "Your stall";
 }
 
 /**

@@ -5,7 +5,7 @@ import { formatError } from "../common/format.js";
 import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { scanCode } from "./codes.js";
 import { createNotice } from "./components.js";
-import { Group, POLL_INTERVAL_MS } from "./group.js";
+import { getOriginId, Group, POLL_INTERVAL_MS } from "./group.js";
 import { renderHome } from "./home.js";
 import { openCreateForm } from "./membership.js";
 import { setNavigationListener, showGroup, showHome } from "./navigation.js";
@@ -53,6 +53,15 @@ function selectGroup({ status, submission }, signal) {
   for (const tab of getElement("group").querySelectorAll("input")) tab.checked = false;
   const group = new Group(status, submission);
   group.addEventListener("change", () => {
+    // The customer follows its purchase to the vendor's failover stall.
+    const stallId = group.purchases.find(({ id }) => id === submission?.id)?.group_id ?? status.group_id;
+    if (stallId !== status.group_id) {
+      fetchJson("GET", `/v1/groups/${stallId}`).then(
+        (stall) => signal.aborted || showGroup(stall, submission),
+        showConnectionError,
+      );
+      return;
+    }
     renderGroup(group);
     showScreen("group");
   });
@@ -75,8 +84,9 @@ async function selectHome(signal) {
       if (JSON.stringify(tickets) !== previousTickets)
         evidence = tickets.error ? [] : await fetchJson("GET", "/v1/ticket-evidence");
       previousTickets = JSON.stringify(tickets);
+      const summary = tickets.error ? undefined : await fetchJson("GET", "/v1/customer");
       if (signal.aborted) return;
-      renderHome(list, tickets, evidence.length > 0);
+      renderHome(list, tickets, evidence.length > 0, summary);
       showScreen("home");
     } catch (error) {
       if (!signal.aborted) showConnectionError(error);
@@ -90,7 +100,11 @@ async function selectHome(signal) {
  */
 function showInitialScreen({ groups, unavailable }) {
   const previousId = sessionStorage.getItem(SELECTED_GROUP_KEY);
-  const status = groups.find((group) => group.group_id === previousId || (groups.length === 1 && !group.is_customer));
+  const origins = new Set(groups.map(getOriginId));
+  const status = groups.find(
+    (group) =>
+      group.group_id === previousId || (origins.size === 1 && !group.is_customer && origins.has(group.group_id)),
+  );
   if (status && unavailable.length === 0) showGroup(status);
   else showHome();
 }

@@ -32,6 +32,22 @@ const ONLY_COPY_NOTICE = {
   text: "If it is lost, you are paid only for saved statements and customers’ receipts. Add a second staff device.",
 };
 
+/** @type {Notice} */
+const CLOSING_NOTICE = {
+  tone: "pending",
+  icon: "clock",
+  title: "The stall is not closed yet",
+  text: "It closes once its till is in range. If the till is lost, hand in the statements that this device has.",
+};
+
+/** @type {Notice} */
+const OPEN_FAILOVER_NOTICE = {
+  tone: "pending",
+  icon: "warning",
+  title: "Another staff device’s stall is still open",
+  text: "It took over while the till was away. Choose “Close the stall” under More to close it too.",
+};
+
 /** @type {Partial<Record<Schemas["Phase"], Notice>>} */
 const PHASE_NOTICES = {
   joining: {
@@ -139,13 +155,11 @@ export function describeCondition(group) {
   );
   const title = `${formatCount(neededCount, "more member")} needed`;
   const text = `Out of range: ${names}. No payment becomes final until enough of them are back.`;
-  if (group.isVendorStaff() && group.status.voter_count === 1)
-    return {
-      tone: "pending",
-      icon: "clock",
-      title: "The till is out of range",
-      text: "No sale or refund completes until it is back.",
-    };
+  if (group.isVendorStaff() && group.status.voter_count === 1) {
+    const salesText = group.stallCode ? "Customers can still pay with the same code. " : "";
+    const text = `${salesText}Refunds of the till’s own sales wait until it is back.`;
+    return { tone: "pending", icon: "clock", title: "The till is out of range", text };
+  }
   const phaseNotice = PHASE_NOTICES[phase];
   if (phaseNotice) return { ...phaseNotice, tone: "pending", text: `${title}. ${text} ${phaseNotice.text}` };
   return { tone: "pending", icon: "clock", title, text };
@@ -171,12 +185,25 @@ export function createNotices(group) {
         action: createButton("Go to the new stall", () => showGroup(replacement), "primary"),
       }),
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
+    createClosingNotice(group),
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
     status.holds_only_copy && group.isOpen() ? createNotice(ONLY_COPY_NOTICE) : undefined,
     createWithdrawalNotice(group),
     createVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
+}
+
+/**
+ * @param {Group} group
+ * @returns {Element | undefined}
+ */
+function createClosingNotice(group) {
+  if (!group.isVendorStaff()) return undefined;
+  const action = createButton("Statement", () => openStatementDialog(group));
+  if (group.counters.some((each) => each.isClosing())) return createNotice({ ...CLOSING_NOTICE, action });
+  const hasOpenCounter = group.status.phase === "dissolved" && group.counters.some((each) => each.isOpen());
+  return hasOpenCounter ? createNotice(OPEN_FAILOVER_NOTICE) : undefined;
 }
 
 /**

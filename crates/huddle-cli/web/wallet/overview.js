@@ -128,7 +128,7 @@ function createActions(group) {
     const topUp = group.isOpen() && createAction("Top up", "deposit", () => openTopUpDialog(group));
     return [createAction("Pay a stall", "scan", () => scanCode("stall")), topUp];
   }
-  if (!group.isOpen() || group.replacement) return [];
+  if (!group.isOpen() || group.replacement || (group.isVendorStaff() && group.isClosing())) return [];
   const stallActions = [
     stallCode && createAction("Charge", "request", () => openChargeForm(group)),
     stallCode && createAction("Stall code", "scan", () => openStallCodeDialog(group.stallCode?.text ?? "")),
@@ -152,9 +152,10 @@ function createActions(group) {
 function createDetails(group) {
   const { status } = group;
   const isMember = !status.is_customer;
-  const takings = group.isStaff() ? group.members.find(({ key }) => key === status.stall?.till) : undefined;
+  const tills = group.counters.flatMap((each) => each.members.filter(({ key }) => key === each.status.stall?.till));
+  const takings = tills.reduce((sum, till) => sum + till.balance, 0);
   const values = {
-    Takings: takings && group.formatMoney(takings.balance),
+    Takings: group.isStaff() && tills.length > 0 && group.formatMoney(takings),
     "This device": !status.is_visit && formatCode(status.phase),
     "Credit limit": !status.stall && group.formatMoney(status.settings.credit_limit ?? 0),
     "Final entries": isMember && String(status.log_head.length),
@@ -177,7 +178,9 @@ function createDetails(group) {
       !isTill &&
       !status.is_visit &&
       createButton("Leave the group", () => openLeaveForm(group), "danger"),
-    canAct && createButton(dissolveLabel, () => runAction(dissolveLabel, () => openDissolveForm(group)), "danger"),
+    isMember &&
+      group.counters.some((each) => each.isOpen()) &&
+      createButton(dissolveLabel, () => runAction(dissolveLabel, () => openDissolveForm(group)), "danger"),
     status.is_visit &&
       createButton("Remove from the list", () => runAction("Remove the stall", () => removeVisit(group))),
     group.hasEnded() &&

@@ -17,7 +17,7 @@ import { showGroup } from "./navigation.js";
 import { createAmountField, getPayment } from "./payments.js";
 import { createStateBadge, describeReason } from "./states.js";
 import { checkFunds, createTicketNotices, fetchTickets, sumRemainders, waitForCurrentBalance } from "./tickets.js";
-import { findEarlierPurchase, findPaidPrice } from "./visit.js";
+import { fetchPurchases, findEarlierPurchase, findPaidPrice } from "./visit.js";
 
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
@@ -54,6 +54,13 @@ export async function openPurchaseForm(code, preview, ticket) {
   /** @type {Schemas["Status"] | undefined} */
   const status = await fetchOptionalJson(groupPath);
   const isVisit = preview.is_customer_code && (status?.is_visit ?? true);
+  if (status?.key === preview.stall?.till && preview.stall?.vendor) {
+    openDialog("Pay a stall", createAlert("This is the code of your own stall. Show it to your customers."));
+    return;
+  }
+  // A stall that was removed from the list may still hold a top-up or a refund.
+  if (isVisit && !status && (preview.spendable_balance > 0 || (await fetchPurchases(preview.group_id)).length > 0))
+    await fetchJson("POST", "/v1/join", { invite: code });
   const findPaidCode = async () => {
     if (!price) return undefined;
     if (isVisit) return findPaidPrice(preview);
@@ -124,6 +131,7 @@ export async function openPurchaseForm(code, preview, ticket) {
   const submitPurchase = async (amount) => {
     let isFurtherOrder = false;
     if (!(await attempts.resolveLastAttempt())) {
+      await leavePendingStall(preview, attempts);
       const earlier = await (isVisit
         ? findEarlierPurchase(preview, amount)
         : attempts.findEarlierAttempt(buildRequest(amount), joinStall));
@@ -175,6 +183,26 @@ export async function openPurchaseForm(code, preview, ticket) {
   };
   // After an error the hint keeps its last value, and a submission reports the cause.
   if (mayHaveCredits) followFunds().catch(() => {});
+}
+
+/**
+ * Throws if a purchase is pending at another stall of the vendor, unless the user has agreed to leave that stall.
+ * @param {Schemas["CodePreview"]} preview
+ * @param {FormAttempts} attempts
+ * @returns {Promise<void>}
+ */
+async function leavePendingStall({ group_id: groupId, stall }, attempts) {
+  /** @type {Schemas["CustomerSummary"]} */
+  const { purchase } = await fetchJson("GET", "/v1/customer");
+  if (!purchase || purchase.group_id === groupId || !stall?.vendor || purchase.vendor !== stall.vendor) return;
+  const subject = `Your payment of ${formatMoney(purchase.amount, purchase)} at another till of “${purchase.stall_name}”`;
+  const outcome = purchase.state === "waiting" ? "is waiting, and is not paid" : "may be paid. Ask the vendor first";
+  attempts.checkWarning(`${subject} ${outcome}.`, "Leave that till and pay here");
+  await fetchJson("POST", `/v1/groups/${purchase.group_id}/leave`);
+  /** @type {Schemas["SubmissionView"]} */
+  const submission = await fetchJson("GET", `/v1/groups/${purchase.group_id}/submissions/${purchase.id}`);
+  if (purchase.state === "waiting" && !submission.is_withdrawn)
+    throw new Error(`${subject} was sent just now. Check it before you pay again.`);
 }
 
 /**

@@ -69,7 +69,9 @@ export function openSplitForm(group) {
   ];
   openSubmissionForm(group, { title: "Split an expense", fields, submitLabel: "Record the expense" }, async () => {
     const participants = checkboxes.filter(({ checked }) => checked).map(({ value }) => ({ account: value }));
-    const guests = guestNames.value.split(",").flatMap((name) => (name.trim() ? [{ name: name.trim() }] : []));
+    const guests = guestNames.value
+      .split(/[,，、،;；]/u)
+      .flatMap((name) => (name.trim() ? [{ name: name.trim() }] : []));
     if (guests.length === 0 && participants.every(({ account }) => account === group.status.key))
       throw new Error("Choose at least one other member, or add a guest.");
     const split = { total: await readAmount(), participants, reference: memo.value };

@@ -42,7 +42,7 @@ export function isOpenLateSale(sale) {
  */
 export function createLateSaleNotices(group) {
   const isCovered = document.querySelector("dialog[open]") !== null;
-  return group.lateSales.map((sale) => createLateSaleNotice(group, sale, isCovered));
+  return group.counters.flatMap((each) => each.lateSales.map((sale) => createLateSaleNotice(each, sale, isCovered)));
 }
 
 /**
@@ -68,7 +68,7 @@ function createLateSaleNotice(group, sale, isCovered = false) {
   const acceptSale = () => runAction("Accept the sale", () => group.sendCommand(`late-sales/${position}/accept`));
   const buttons = createElement(
     "div",
-    { class: "stack", "data-key": position },
+    { class: "stack", "data-key": group.getRowKey(position) },
     createButton("Accept and serve", acceptSale),
     group.isOpen() && group.isHost() && createButton("Refund now", () => openRefundForm(group, sale)),
   );
@@ -106,18 +106,34 @@ export function openChargeForm(group) {
     const [amount, limit = 0] = [await readAmount(), group.status.settings.draw_limit];
     if (amount > limit)
       throw new Error(`A ticket pays at most ${group.formatMoney(limit)} at once. Charge it in parts.`);
-    await openPriceDialog(group, amount);
+    const counter = await group.loadCounter(await fetchJson("POST", `${group.path}/serving-stall`));
+    await openPriceDialog(group, counter, amount);
   };
   openForm({ title: "Charge a customer", fields: [field], submitLabel: "Show the price code", submit });
 }
 
 /**
  * Shows a price code, and in its place the order of the sale that has its reference and its amount.
- * @param {Group} group
+ * @param {Group} screen
+ * @param {Group} group The one of its counters that takes the payment.
  * @param {number} amount
  * @returns {Promise<void>}
  */
-async function openPriceDialog(group, amount) {
+async function openPriceDialog(screen, group, amount) {
+  const startPositions = new Map(screen.counters.map((each) => [each, each.status.log_head.length]));
+  /** @type {(counter: Group) => HTMLElement[]} The customer may have scanned the printed code instead. */
+  const createOtherSaleNotices = (counter) =>
+    counter.sales.entries
+      .filter((sale) => sale.position >= (startPositions.get(counter) ?? 0) && isOriginalPayment(sale))
+      .filter((sale) => sale.amount === amount && !sale.reference.startsWith("price:") && !isOpenLateSale(sale))
+      .map((sale) =>
+        createNotice({
+          tone: "pending",
+          icon: "warning",
+          title: `Order ${sale.order_number} has the same amount`,
+          text: "It was paid with the stall code. Check whether this customer’s screen shows it.",
+        }),
+      );
   // No entry below `cursor` pays the code, except those in `positions`.
   let cursor = group.status.log_head.length;
   /** @type {Schemas["PriceCodeView"]} */
@@ -156,8 +172,8 @@ async function openPriceDialog(group, amount) {
     if (positions.size === 0) {
       const [title, text] = ["This device lacks some sales", "The code may be paid already."];
       const gapNotice = hasGap && createNotice({ tone: "pending", icon: "clock", title, text });
-      return group.stallCode
-        ? [summary, gapNotice, image, ...textControls]
+      return screen.stallCode
+        ? [summary, gapNotice, ...screen.counters.flatMap(createOtherSaleNotices), image, ...textControls]
         : [gapNotice || createAlert("This stall is closed or was reopened. This device has no payment for the code.")];
     }
     const sales = (await Promise.all([...positions].map((position) => group.fetchEntry(position)))).flatMap(
@@ -165,7 +181,7 @@ async function openPriceDialog(group, amount) {
     );
     return [
       ...sales.map((sale) => (isOpenLateSale(sale) ? createLateSaleNotice : createOrderCard)(group, sale)),
-      group.stallCode && createButton("Next customer", () => openChargeForm(group), "primary"),
+      screen.stallCode && createButton("Next customer", () => openChargeForm(screen), "primary"),
     ];
   });
 }
@@ -176,7 +192,7 @@ async function openPriceDialog(group, amount) {
  */
 export function openReopenForm(group) {
   const text =
-    "This device becomes the till of a new stall with the same name and a new code. Add the other staff again. " +
+    "This device becomes the till of a new stall with the same name. Add the other staff again. " +
     "The operator pays you for both stalls, so keep this one and hand in both statements.";
   const submit = async () => showGroup(await fetchJson("POST", `${group.path}/reopen`));
   openForm({ title: "Reopen the stall", fields: [createElement("p", {}, text)], submitLabel: "Reopen", submit });

@@ -6,10 +6,10 @@ import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { createNotice, createRow, createSection, saveFile } from "./components.js";
 import { createExpenseRow, createPaymentRows } from "./debts.js";
 import { createAlert, createField, loadDialog, openForm, runAction } from "./dialog.js";
+import { getOriginId, Group, isOpenPhase } from "./group.js";
 import { openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
-/** @import { Group } from "./group.js" */
 
 /** A new payment has no receipt until the group has certified a later checkpoint. */
 const RECEIPT_RETRY_COUNT = 20;
@@ -43,9 +43,32 @@ export async function openDissolveForm(group) {
   const expenseText = group.debts?.expenses.length ? " Open shares of expenses count toward who pays whom." : "";
   const warning =
     !group.isVendorStaff() && createElement("p", {}, `${subject} can no longer be paid here.${expenseText}`);
-  openSubmissionForm(group, { title, fields: [createElement("p", {}, text), warning], submitLabel }, () => ({
-    dissolve: {},
-  }));
+  const fields = [createElement("p", {}, text), warning];
+  if (group.isVendorStaff()) openForm({ title, fields, submitLabel, submit: () => closeStalls(group) });
+  else openSubmissionForm(group, { title, fields, submitLabel }, () => ({ dissolve: {} }));
+}
+
+/**
+ * Closes the counters of `group`, and the stalls that it replaces. A lost till that returns then closes too, and sells no more.
+ * @param {Group} group
+ * @returns {Promise<void>}
+ */
+async function closeStalls(group) {
+  /** @type {Schemas["GroupList"]} */
+  const { groups } = await fetchJson("GET", "/v1/groups");
+  /** @type {string[]} */
+  const previousIds = await fetchJson("GET", `${group.path}/previous-stalls`);
+  const originIds = [getOriginId(group.status), ...previousIds];
+  for (const status of groups) {
+    if (status.is_customer || !isOpenPhase(status.phase) || !originIds.includes(getOriginId(status))) continue;
+    const counter = group.counters.find((each) => each.status.group_id === status.group_id) ?? new Group(status);
+    if (counter.isClosing()) continue;
+    await counter
+      .submitRequest(`${status.new_id_prefix ?? ""}${crypto.randomUUID()}`, { dissolve: {} })
+      .catch((error) => {
+        if (error?.code !== "dissolved") throw error;
+      });
+  }
 }
 
 /**
@@ -96,7 +119,7 @@ export function openStatementDialog(group) {
         createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
       createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
       group.isVendorStaff() && createButton("Answer the operator’s challenge", () => openChallengeForm(group)),
-      ...(await createEarlierStatementControls(group)),
+      ...(await createEarlierStatementControls(group, statement)),
     ];
   });
 }
@@ -191,9 +214,11 @@ function createBalanceRows(group, statement) {
 
 /**
  * @param {Group} group
- * @returns {Promise<Element[]>} A way to save the statement of each other stall of this vendor that settlement expects.
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Promise<Element[]>} A way to save the statement of each other stall of this vendor that settlement expects, and
+ *   the takings of all that this device holds.
  */
-async function createEarlierStatementControls(group) {
+async function createEarlierStatementControls(group, statement) {
   if (!group.isVendorStaff()) return [];
   /** @type {Schemas["GroupList"]} */
   const { groups } = await fetchJson("GET", "/v1/groups");
@@ -203,7 +228,8 @@ async function createEarlierStatementControls(group) {
   const knownIds = await fetchJson("GET", `${group.path}/known-stalls`);
   /** @type {Schemas["TicketEvidence"][]} Includes the statements of deleted stalls that had no sale. */
   const keptStatements = await fetchJson("GET", "/v1/ticket-evidence?closing_only=true").catch(() => []);
-  return [...new Set([...previousIds, ...knownIds])].flatMap((groupId) => {
+  const statements = [Promise.resolve(statement)];
+  const controls = [...new Set([...previousIds, ...knownIds])].flatMap((groupId) => {
     const status = groups.find((each) => each.group_id === groupId && !each.is_customer);
     const keptStatement = status ? undefined : keptStatements.find((each) => each.group_id === groupId);
     const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}.`;
@@ -213,13 +239,27 @@ async function createEarlierStatementControls(group) {
     const button = createButton("Save the earlier statement", () => runAction("Statement", save), "primary");
     if (!status) return [createElement("p", {}, text), button];
     const placeholder = createElement("p", { role: "status" }, "Fetching its latest sales…");
-    fetchLatestStatement(status).then(
+    const latestStatement = fetchLatestStatement(status);
+    statements.push(latestStatement);
+    latestStatement.then(
       ({ is_closed: isClosed }) =>
         placeholder.replaceWith(...(isClosed ? [] : [createNotice(UNCLOSED_STALL_NOTICE)]), button),
       (error) => placeholder.replaceWith(createAlert(formatError(error))),
     );
     return [createElement("p", {}, text), placeholder];
   });
+  if (statements.length === 1) return controls;
+  const total = createElement("p");
+  Promise.all(statements).then(
+    (views) => {
+      const tills = views.flatMap(({ balances }) => balances.filter(({ account }) => account.id === 0));
+      const takings = group.formatMoney(tills.reduce((sum, { balance }) => sum + balance, 0));
+      total.textContent = `Takings of the ${views.length} stalls on this device: ${takings}.`;
+    },
+    // The stall's own control shows the error.
+    () => total.remove(),
+  );
+  return [total, ...controls];
 }
 
 /**

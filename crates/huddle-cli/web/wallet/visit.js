@@ -12,6 +12,7 @@ import { createOrderCard, createUnpaidCard } from "./purchase.js";
 /** @import { Group } from "./group.js" */
 /** @typedef {Schemas["PurchaseView"]} Purchase */
 
+const PAGE_SIZE = 1000;
 /** The purchase was refused because another one of this device was paid. */
 const REPEAT_REASONS = ["already_paid", "earlier_purchase_applied", "price_code_paid"];
 
@@ -27,13 +28,27 @@ function isOpenPurchase({ state }) {
 }
 
 /**
- * @param {string} [groupId] Defaults to all visited stalls.
+ * @param {string} groupId
  * @returns {Promise<Purchase[]>} The latest 100, newest first.
  */
 export async function fetchPurchases(groupId) {
   /** @type {Schemas["PurchasePage"]} */
-  const { purchases } = await fetchJson("GET", `/v1/purchases${groupId ? `?group_id=${groupId}` : ""}`);
+  const { purchases } = await fetchJson("GET", `/v1/purchases?group_id=${groupId}`);
   return purchases;
+}
+
+/**
+ * @param {(purchase: Purchase) => boolean} isMatch
+ * @returns {Promise<Purchase | undefined>} The newest match at any stall, including those removed from the list.
+ */
+async function findPurchase(isMatch) {
+  for (let cursor = Number.MAX_SAFE_INTEGER; ;) {
+    /** @type {Schemas["PurchasePage"]} */
+    const page = await fetchJson("GET", `/v1/purchases?limit=${PAGE_SIZE}&cursor=${cursor}`);
+    const purchase = page.purchases.find(isMatch);
+    if (purchase || page.purchases.length === 0) return purchase;
+    cursor = page.next_cursor;
+  }
 }
 
 /**
@@ -50,8 +65,8 @@ function convertToSale({ id, position, amount, reference, order_number, refunded
  * @returns {Promise<Schemas["EntryView"] | undefined>} This device's payment of the price code.
  */
 export async function findPaidPrice({ group_id: groupId, price_reference: reference }) {
-  const purchase = (await fetchPurchases(groupId)).find(
-    (each) => each.state === "paid" && each.reference === reference,
+  const purchase = await findPurchase(
+    (each) => each.group_id === groupId && each.state === "paid" && each.reference === reference,
   );
   return purchase && convertToSale(purchase);
 }
@@ -68,7 +83,7 @@ export async function findEarlierPurchase({ group_id: groupId, stall }, amount) 
     each.group_id === groupId
       ? isOpenPurchase(each) || each.state === "paid"
       : Boolean(stall?.vendor) && each.vendor === stall?.vendor && each.state === "paid";
-  const purchase = (await fetchPurchases()).find((each) => each.amount === amount && isCandidate(each));
+  const purchase = await findPurchase((each) => each.amount === amount && isCandidate(each));
   if (!purchase || listAcknowledgedIds().includes(purchase.id)) return undefined;
   const request = { purchase: { payee: "", amount, reference: purchase.reference } };
   if (isOpenPurchase(purchase)) return { submission: { id: purchase.id, request, state: "pending" } };
@@ -104,16 +119,16 @@ export function createVisitCards(group) {
   const label = purchases.some(isOpenPurchase) ? "Ask the stall again" : "Check for refunds";
   return [
     ...shown.map(createCard),
-    shown.length > 0 && createButton(label, () => runAction(label, () => askStall(group))),
+    shown.length > 0 && createButton(label, () => runAction(label, () => askStall(latest?.group_id ?? ""))),
   ];
 }
 
 /**
- * @param {Group} group A visited stall.
+ * @param {string} groupId Of a visited stall.
  * @returns {Promise<void>} Rejects unless the stall tells its refunds within 3 s.
  */
-async function askStall(group) {
-  await fetchJson("GET", `${group.path}/balance?barrier=true`).catch((cause) => {
+async function askStall(groupId) {
+  await fetchJson("GET", `/v1/groups/${groupId}/balance?barrier=true`).catch((cause) => {
     throw cause?.code === "not_caught_up" ? new Error("The stall did not answer. Go closer to it.", { cause }) : cause;
   });
 }

@@ -3,7 +3,7 @@
 mod kitties;
 pub mod late_sales;
 pub mod membership;
-mod payments;
+pub mod payments;
 pub mod stalls;
 pub mod tickets;
 

@@ -35,13 +35,19 @@ fn publish_stall(
 ) -> Option<GroupIndex> {
     let status = world.call_node(device, name, arguments, |node| open(node)?.get_status())?.ok()?;
     let group = register_group(world, &status);
+    publish_codes(world, device, group)?;
+    Some(group)
+}
+
+/// Gives the codes of `group` to the customers, unless they have them.
+pub fn publish_codes(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
     if world.groups[group].stall_code.is_none() {
         world.groups[group].stall_code =
             world.call_group(device, "create_stall_code", group, Group::create_stall_code)?.ok();
         create_customer_code(world, device, group);
         create_invite(world, group);
     }
-    Some(group)
+    Some(())
 }
 
 /// Staff print the code again, so that it pins their present roster.

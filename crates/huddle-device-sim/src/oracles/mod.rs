@@ -4,6 +4,7 @@ pub mod accusations;
 pub mod convergence;
 pub mod debts;
 mod executions;
+mod failover;
 pub mod finality;
 pub mod last_copy;
 pub mod late_sales;
@@ -23,6 +24,7 @@ pub fn check_final_state(world: &mut World) {
     debts::check_healed_views(world);
     membership::check_memberships(world);
     silence::check_idle_customers(world);
+    failover::check_sale_without_till(world);
     crate::healing::close_stalls(world);
     executions::check_executions(world);
     late_sales::check_refunds(world);

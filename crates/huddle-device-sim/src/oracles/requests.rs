@@ -49,7 +49,9 @@ fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: 
         panic!("device{device} has sent a customer's frame that is not a query");
     };
     let invite = world.groups.iter().find(|group| group.id == group_id).and_then(|group| group.stall_code.as_ref());
-    let create_secret = || StallSecret::from_group_key(&invite.expect("the stall has a code").group_key);
+    // A failover stall can go down before it is first observed.
+    let group_key = invite?.group_key;
+    let create_secret = || StallSecret::from_group_key(&group_key);
     let secret = world.history.sent_requests.secrets.entry(group_id).or_insert_with(create_secret);
     Some(secret.unseal_query(session, &ciphertext).expect("the stall's key opens the query").1.parts)
 }

@@ -95,6 +95,7 @@ impl ClientRequest {
             failed_at_log_length: None,
             failure_message: None,
             waiting_for: None,
+            failover_group_id: None,
         }
     }
 

@@ -5,14 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, Amount, Draw, Operation, PublicKey, Purchase, PurchaseTerms, Transfer, TransferDetails};
+use huddle_types::{
+    AccountId, Amount, Draw, Operation, PublicKey, Purchase, PurchaseId, PurchaseTag, PurchaseTerms, Rejection,
+    SaleResult, Transfer, TransferDetails,
+};
 
 use super::OutboxEditor;
 use crate::context::Effect;
 use crate::outbox::{Expiry, SubmissionIndex};
 use crate::planner::Unprepared;
 use crate::purchase_clock::PurchaseGate;
-use crate::{HeldTicket, Request, Result, TicketStore};
+use crate::{Error, HeldTicket, Request, Result, TicketStore};
 
 const VOID_REFERENCE: &str = "releases ticket value";
 
@@ -82,10 +85,30 @@ impl OutboxEditor<'_, '_> {
             .filter(|_| !self.outbox.is_second_attempt(request) && !self.planner().may_lack_signed_entries());
         let deadline_s = clock_s.ok_or(Unprepared::Waiting)?.saturating_add(remaining.as_secs() as u32);
         let chosen_ticket = request.get_chosen_ticket();
+        self.check_sales_index(index)?;
         if self.planner().needs_unchecked_ticket(&transfer, chosen_ticket) {
             return Err(Unprepared::Waiting);
         }
         Ok(Planned::Purchase(UnsignedPurchase { transfer, chosen_ticket, deadline_s }))
+    }
+
+    /// Refuses the purchase `index` if another device of the key has paid it without an account. The ledger does not relate the two.
+    fn check_sales_index(&self, index: SubmissionIndex) -> Result<(), Unprepared> {
+        let (node, client) = (self.node(), self.outbox.get_request(index).ok_or(Unprepared::Waiting)?);
+        let Request::Purchase { amount, reference, .. } = &client.request else { return Ok(()) };
+        if !node.ledger.genesis().accepts_sale_requests()
+            || !self.inputs.ticket_store.is_some_and(TicketStore::is_key_imported)
+        {
+            return Ok(());
+        } else if !node.status.is_current {
+            return Err(Unprepared::Waiting);
+        }
+        let (tag, memo) =
+            (PurchaseTag::compute(node.secret_key, client.id.as_str()), reference.parse().unwrap_or_default());
+        match node.ledger.sales().find_purchase(&PurchaseId::compute(node.ledger.group(), tag, *amount, &memo)) {
+            Some(SaleResult::Applied { .. }) => Err(Error::Refused(Rejection::RepeatedId.into()).into()),
+            _ => Ok(()),
+        }
     }
 
     /// Signs the draws that `purchase` needs, and durably records them in the ticket store.

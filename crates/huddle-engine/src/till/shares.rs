@@ -63,7 +63,7 @@ impl ShareQueue {
                     terms.map_or_else(|| sales.find_request(&id), |terms| ledger.find_sale_result(terms))?,
                 ),
                 Subject::Purchase(id) => bind_answer(id, sales.find_purchase(&id)),
-                Subject::Account(key) => bind_answer(key, ledger.find_account_id(&key).is_some()),
+                Subject::Account(key) => bind_answer(key, ledger.may_lack_purchases(&key)),
                 Subject::Source(query) => bind_answer(
                     query.signature,
                     sales.get_source_status(&query.source.compute_fingerprint(ledger.group())),

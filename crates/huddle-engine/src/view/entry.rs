@@ -235,6 +235,11 @@ pub struct SubmissionView {
     /// What a pending submission needs before the node can send it to be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<WaitReason>,
+    /// The vendor's stall to which this purchase has moved, unsigned, because the till was silent. `position` is in its log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    #[cfg_attr(feature = "uniffi", uniffi(default = None))]
+    pub failover_group_id: Option<huddle_types::GroupId>,
 }
 
 impl SubmissionView {

@@ -21,6 +21,11 @@ pub struct StallView {
     /// The stall that this one replaces.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub previous_group: Option<GroupId>,
+    /// The stall whose customers this one serves while that one's till is silent. Both stay open, and both need a statement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    #[cfg_attr(feature = "uniffi", uniffi(default = None))]
+    pub failover_for: Option<GroupId>,
 }
 
 impl StallView {
@@ -30,7 +35,8 @@ impl StallView {
         genesis.get_takings_account().map(|_| Self {
             till: genesis.founder,
             vendor: proof.map(|proof| proof.key),
-            previous_group: proof.and_then(|proof| proof.previous_group),
+            previous_group: genesis.get_replaced_stall(),
+            failover_for: genesis.get_failover_origin(),
         })
     }
 }

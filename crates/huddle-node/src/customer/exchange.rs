@@ -65,6 +65,8 @@ pub(super) struct Exchange {
     /// When the next unsigned purchase lapses.
     lapse_at: Option<Instant>,
     is_discovering: bool,
+    /// The stall to which the staff send the unsigned purchases, until the caller has moved them.
+    pub redirect: Option<Box<huddle_types::StallCode>>,
     /// When a client last used it, or a purchase last changed.
     pub used_at: Instant,
 }
@@ -100,6 +102,7 @@ impl Exchange {
             commit_retry_at,
             lapse_at,
             is_discovering: false,
+            redirect: None,
             used_at: now,
         };
         tables.customer.get_purchases(group_id).iter_open().for_each(|record| _ = exchange.ask_for_result(now, record));
@@ -211,7 +214,12 @@ impl Exchange {
 
     /// Commits what is due, then sends. Returns whether anything changed that clients can see.
     pub fn advance(&mut self, context: &Context, now: Instant) -> bool {
-        self.outputs.extend(std::iter::from_fn(|| self.visit.poll_output()));
+        while let Some(output) = self.visit.poll_output() {
+            match output {
+                Output::Redirect(code) => self.redirect = Some(code),
+                output => self.outputs.push(output),
+            }
+        }
         let mut has_changed = false;
         if self.commit_retry_at.is_none_or(|time| time <= now) {
             let result = self.commit_outputs(context, now).and_then(|is_stored| {

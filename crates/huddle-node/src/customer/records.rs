@@ -3,8 +3,8 @@
 use huddle_customer::TrustedRoster;
 use huddle_engine::{Request, SubmissionId};
 use huddle_types::{
-    Amount, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult, StallCode, TimestampMs,
-    TopUp,
+    Amount, GroupId, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult, StallCode,
+    TimestampMs, TopUp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ pub(crate) struct PurchaseRecord {
     pub progress: Progress,
     /// The result of the purchase's first request, if another device of the key signed that. It moves no value here.
     pub foreign_result: Option<SaleResult>,
+    /// Whether the customer has left the stall since it was signed, and so agreed to pay the vendor again elsewhere.
+    pub is_left: bool,
 }
 
 /// What a client asked to pay.
@@ -64,6 +66,7 @@ pub(crate) struct Order {
 /// ```text
 /// Unsigned ---> Signed ---> Answered
 ///     +-------> Withdrawn
+///     +-------> Moved
 /// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Progress {
@@ -75,11 +78,13 @@ pub(crate) enum Progress {
     Signed { request: SaleRequest, min_position: Position },
     /// Only the refunded amount of `result` still changes.
     Answered { result: SaleResult, receipt: Box<SaleReceipt>, at_ms: TimestampMs },
+    /// It was never signed here, and continues under the same id at this other stall of the vendor.
+    Moved(GroupId),
 }
 
 impl PurchaseRecord {
     pub fn new(id: SubmissionId, sequence: u64, order: Order, submitted_ms: TimestampMs) -> Self {
-        Self { id, sequence, order, submitted_ms, progress: Progress::Unsigned, foreign_result: None }
+        Self { id, sequence, order, submitted_ms, progress: Progress::Unsigned, foreign_result: None, is_left: false }
     }
 
     /// Returns whether the device is still working toward a result.
@@ -91,7 +96,7 @@ impl PurchaseRecord {
         match &self.progress {
             Progress::Signed { request, .. } => Some(request),
             Progress::Answered { receipt, .. } => Some(&receipt.request),
-            Progress::Unsigned | Progress::Withdrawn { .. } => None,
+            Progress::Unsigned | Progress::Withdrawn { .. } | Progress::Moved(_) => None,
         }
     }
 
@@ -153,8 +158,9 @@ impl PurchaseRecord {
         let stage = match self.progress {
             Progress::Unsigned => 0,
             Progress::Withdrawn { .. } => 1,
-            Progress::Signed { .. } => 2,
-            Progress::Answered { .. } => 3,
+            Progress::Moved(_) => 2,
+            Progress::Signed { .. } => 3,
+            Progress::Answered { .. } => 4,
         };
         (stage, self.foreign_result.is_some(), self.get_refunded_amount())
     }

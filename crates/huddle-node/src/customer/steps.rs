@@ -8,8 +8,8 @@ use std::time::Duration;
 use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest,
-    SaleResult, SaleTerms, SecretKey, SourceStatus, TimestampMs,
+    Amount, GroupId, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest, SaleResult,
+    SaleTerms, SecretKey, SourceStatus, TimestampMs,
 };
 
 use super::funds::Funds;
@@ -30,15 +30,14 @@ pub(super) fn get_remaining_time(record: &PurchaseRecord, now_ms: TimestampMs) -
     Duration::from_secs(record.order.timeout_s.into()).saturating_sub(elapsed)
 }
 
-/// Returns the tag of `id`, which every device of the key computes alike and nobody else can.
-fn compute_tag(device_key: &SecretKey, id: &SubmissionId) -> PurchaseTag {
-    let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", id));
-    PurchaseTag(Hash::compute("huddle/purchase-tag", &signature).truncate())
-}
-
 /// Returns the id by which the stall `group_id` knows the purchase of `record`.
 pub(super) fn compute_purchase_id(group_id: &GroupId, device_key: &SecretKey, record: &PurchaseRecord) -> PurchaseId {
-    PurchaseId::compute(group_id, compute_tag(device_key, &record.id), record.order.amount, &record.order.memo)
+    PurchaseId::compute(
+        group_id,
+        PurchaseTag::compute(device_key, record.id.as_str()),
+        record.order.amount,
+        &record.order.memo,
+    )
 }
 
 /// Returns the key that signs the draws on `source`, if the device has it.
@@ -234,7 +233,7 @@ impl Step<'_> {
                 }
             };
             let terms = SaleTerms {
-                tag: compute_tag(device_key, &record.id),
+                tag: PurchaseTag::compute(device_key, record.id.as_str()),
                 memo: record.order.memo.clone(),
                 name: record.order.name.clone(),
                 deadline_s: clock_s.saturating_add(remaining.as_secs() as u32),

@@ -109,6 +109,23 @@ impl CustomerTables {
         self.stalls.get(&group_id).unwrap_or(&NO_PURCHASES)
     }
 
+    /// Returns the record that continues `record` of `group_id`, which is that one unless it has moved, and its stall.
+    pub fn resolve_purchase<'a>(
+        &'a self,
+        group_id: GroupId,
+        record: &'a PurchaseRecord,
+    ) -> (GroupId, &'a PurchaseRecord) {
+        let find_next = |&(_, record): &(GroupId, &PurchaseRecord)| {
+            let Progress::Moved(next_id) = record.progress else { return None };
+            Some((next_id, self.get_purchases(next_id).by_id.get(&record.id)?))
+        };
+        // Two devices of one key can move an id in opposite directions.
+        std::iter::successors(Some((group_id, record)), find_next)
+            .take(self.stalls.len())
+            .last()
+            .unwrap_or((group_id, record))
+    }
+
     /// Iterates over the purchases whose sequence is below `end`, newest first.
     pub fn iter_latest_purchases(&self, end: u64) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> {
         let lowest_id = "-".parse().expect("it is a valid id");

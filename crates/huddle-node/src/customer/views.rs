@@ -13,7 +13,7 @@ use huddle_types::{Amount, Genesis, GroupId, Hash, PaymentSource, Position, Sale
 use super::funds::Funds;
 use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
 use super::steps::find_source_key;
-use super::tables::StallPurchases;
+use super::tables::{CustomerTables, StallPurchases};
 use crate::context::Context;
 use crate::error::Result;
 
@@ -22,6 +22,7 @@ pub(crate) struct VisitReader<'a> {
     pub(super) group_id: GroupId,
     pub(super) visit: &'a VisitRecord,
     pub(super) purchases: &'a StallPurchases,
+    pub(super) tables: &'a CustomerTables,
     pub(super) tickets: &'a [HeldTicket],
     pub(super) device_key: &'a SecretKey,
     pub(super) is_stall_heard: bool,
@@ -51,7 +52,7 @@ fn get_order_number(record: &PurchaseRecord) -> Option<String> {
 fn get_time_ms(record: &PurchaseRecord) -> u64 {
     match record.progress {
         Progress::Withdrawn { at_ms, .. } | Progress::Answered { at_ms, .. } => at_ms,
-        Progress::Unsigned | Progress::Signed { .. } => record.submitted_ms,
+        Progress::Unsigned | Progress::Signed { .. } | Progress::Moved(_) => record.submitted_ms,
     }
 }
 
@@ -67,6 +68,7 @@ fn build_pending_view(id: &SubmissionId, request: Request) -> SubmissionView {
         failed_at_log_length: None,
         failure_message: None,
         waiting_for: None,
+        failover_group_id: None,
     }
 }
 
@@ -178,7 +180,8 @@ impl VisitReader<'_> {
         AccountLabel { id: 0, key: Some(genesis.founder), name: genesis.founder_name.to_string() }
     }
 
-    fn build_submission_view(&self, record: &PurchaseRecord) -> SubmissionView {
+    fn build_submission_view(&self, own_record: &PurchaseRecord) -> SubmissionView {
+        let (group_id, record) = self.tables.resolve_purchase(self.group_id, own_record);
         let (outcome, reason) = (record.get_outcome(), get_reason(record));
         SubmissionView {
             state: match (outcome, record.get_result()) {
@@ -194,7 +197,8 @@ impl VisitReader<'_> {
                 .then(|| NEVER_ORDERED_MESSAGE.to_owned()),
             waiting_for: (record.progress == Progress::Unsigned).then_some(WaitReason::GroupResponse),
             reason,
-            ..build_pending_view(&record.id, record.order.request.clone())
+            failover_group_id: (group_id != self.group_id).then_some(group_id),
+            ..build_pending_view(&record.id, own_record.order.request.clone())
         }
     }
 
@@ -306,7 +310,7 @@ fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &Purchase
         reference: record.order.memo.to_string(),
         unix_time_ms: get_time_ms(record),
         state: match record.progress {
-            Progress::Unsigned => PurchaseState::Waiting,
+            Progress::Unsigned | Progress::Moved(_) => PurchaseState::Waiting,
             Progress::Signed { .. } => PurchaseState::Unanswered,
             _ if record.get_withdrawal_reason().is_some() => PurchaseState::Withdrawn,
             _ if record.may_be_paid() => PurchaseState::Paid,
@@ -319,7 +323,7 @@ fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &Purchase
     }
 }
 
-/// Reads up to `limit` purchases before `cursor`, newest first, at `group_id` or else at every listed stall.
+/// Reads up to `limit` purchases before `cursor`, newest first, at `group_id` or else at every stall, including deleted ones.
 pub(crate) fn list_purchases(
     context: &Context,
     group_id: Option<GroupId>,
@@ -330,8 +334,11 @@ pub(crate) fn list_purchases(
     let tables = context.store.lock_tables();
     let mut page = PurchasePage { purchases: Vec::new(), next_cursor: cursor };
     for (stall_id, record) in tables.customer.iter_latest_purchases(cursor) {
-        let visit = tables.customer.visits.get(&stall_id).filter(|visit| visit.state != VisitState::Deleted);
-        let Some(visit) = visit.filter(|_| group_id.is_none_or(|id| id == stall_id)) else { continue };
+        // A purchase that has moved is listed at both stalls, and once in the list of all.
+        let is_selected = group_id.map_or(!matches!(record.progress, Progress::Moved(_)), |id| id == stall_id);
+        let (stall_id, record) = tables.customer.resolve_purchase(stall_id, record);
+        let visit = tables.customer.visits.get(&stall_id);
+        let Some(visit) = visit.filter(|_| is_selected) else { continue };
         page.purchases.push(build_purchase_view(stall_id, visit, record));
         page.next_cursor = record.sequence;
         if page.purchases.len() == limit {

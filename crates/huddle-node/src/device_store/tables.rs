@@ -158,7 +158,7 @@ impl StallRecord {
         let proof = genesis.extension.vendor.as_ref()?;
         Some(Self {
             vendor: proof.key,
-            previous_group: proof.previous_group,
+            previous_group: genesis.get_replaced_stall(),
             created_ms: genesis.created_ms,
             is_till: genesis.founder == *own_key,
             genesis: Some(genesis.clone()),

@@ -27,7 +27,7 @@ impl Group {
     pub fn create_customer_code(&self) -> Result<CustomerCode> {
         let addresses = self.0.context.transport.list_invite_addresses(self.0.id);
         let stall = StallCode { addresses, ..self.update(Engine::create_customer_code)? };
-        Ok(CustomerCode { stall, failover_stalls: Vec::new(), price: None })
+        Ok(CustomerCode { stall, price: None })
     }
 
     /// Returns the code that a host shows to payers: a [customer's code](Self::create_customer_code), unless the group is

@@ -1,7 +1,7 @@
 //! Opens stalls, and previews their codes.
 
 use huddle_engine::{
-    CodePreview, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, ScannedCode, StallView, Status,
+    CodePreview, Config, Engine, Error as EngineError, HeldTicket, NewGroup, Phase, ScannedCode, StallView, Status,
 };
 use huddle_types::{Genesis, GroupId, VendorIdentity};
 
@@ -55,7 +55,9 @@ impl Node {
             let group = match opening {
                 Opening::Existing(group) => group,
                 Opening::New { .. } if self.device.read_known_stalls(vendor) != stalls => continue,
-                Opening::New { previous_group } => self.found_stall(identity, previous_group)?,
+                Opening::New { previous_group } => {
+                    self.found_stall(identity, |config| NewGroup::new_stall(config, identity, previous_group))?
+                }
             };
             self.device.set_current_stall(vendor, &group);
             return Ok(group);
@@ -129,7 +131,10 @@ impl Node {
         let (genesis, mut tickets) = (code.get_genesis(), self.list_tickets());
         let group_id = genesis.compute_group_id();
         tickets.retain(|held| genesis.accepts_ticket(&held.bearer.ticket));
-        let spendable_balance = self.get_group(group_id).and_then(|group| group.get_purchase_funds()).unwrap_or(0);
+        // A deleted visit keeps its top-ups.
+        let group =
+            self.get_group(group_id).unwrap_or_else(|_| Group::from_visit(group_id, self.device.context.clone()));
+        let spendable_balance = group.get_purchase_funds().unwrap_or(0);
         Ok(CodePreview {
             group_id,
             settings: genesis.into(),
@@ -176,9 +181,13 @@ impl Node {
         Ok((group.get_status().is_ok() && !has_ended_permanently(&group)?).then_some(group))
     }
 
-    fn found_stall(&self, identity: &VendorIdentity, previous_group: Option<GroupId>) -> Result<Group> {
+    pub(super) fn found_stall(
+        &self,
+        identity: &VendorIdentity,
+        prepare: impl FnOnce(&Config) -> huddle_engine::Result<NewGroup>,
+    ) -> Result<Group> {
         let config = self.device.context.create_engine_config();
-        let new_group = NewGroup::new_stall(&config, identity, previous_group)?;
+        let new_group = prepare(&config)?;
         let group = self.add_group(new_group.get_group_id(), config, |config, store, now| {
             let mut engine = Engine::create(config, store, new_group, now)?;
             engine.save_vendor_seed(now, identity.seed).map(|()| engine)

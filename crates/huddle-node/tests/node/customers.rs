@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use huddle_ledger::{Proof, verify_proof_file};
 use huddle_node::engine::{
     NextAction, PageQuery, Phase, PurchaseState, Request, ScannedCode, SubmissionState, SubmissionView,
 };
 use huddle_node::transport::{HostTransport, TransportProperties};
-use huddle_node::types::{Medium, PeerId, TopUp};
+use huddle_node::types::{DirectVerifier, Medium, PeerId, TopUp};
 use huddle_node::{Group, Node, PurchaseOptions, Transport};
 use parking_lot::Mutex;
 
@@ -520,6 +521,115 @@ async fn device_with_only_the_key_does_not_repeat_a_members_id_as_a_customer() {
     second.node.pay_code(&scenario.code, "", "new".parse().unwrap(), 5, String::new(), options).unwrap();
     assert_eq!(wait_for_result(&second, &scenario.code, "new").await.state, SubmissionState::Applied);
     assert_eq!(scenario.get_takings(), 35);
+}
+
+/// Bug 1421, in the other direction.
+#[tokio::test]
+async fn device_with_only_the_key_does_not_repeat_a_customers_id_as_a_member() {
+    let scenario = Scenario::start();
+    scenario.complete_purchase("lunch", 30).await;
+    let (second, code) = (scenario.open_second_device(), scenario.stall.create_payment_code(true).unwrap());
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    submit_purchase(&second, &code, "lunch", 30).unwrap();
+    assert_eq!(wait_for_result(&second, &code, "lunch").await.reason.as_deref(), Some("repeated_id"));
+    complete_purchase(&second, &code, "new", 5).await;
+    assert_eq!(scenario.get_takings(), 35);
+}
+
+/// Returns a scenario with a second staff device, and that device's handle of the stall.
+async fn start_with_standby() -> (Scenario, Device, Group) {
+    let scenario = Scenario::start();
+    let standby = Device::open(scenario.channel.add_station(false));
+    let stall = join_staff(&standby, &scenario.stall).await;
+    (scenario, standby, stall)
+}
+
+#[tokio::test]
+async fn signed_purchase_and_its_second_attempt_stay_with_the_silent_till_until_the_customer_leaves() {
+    let (scenario, standby, _) = start_with_standby().await;
+    let (customer, code) = (&scenario.customer, &scenario.code);
+    scenario.lose_answer("lunch", 30).await;
+    scenario.till.node.close();
+    scenario.channel.set_blocked(false);
+    submit_purchase(customer, code, "again", 30).unwrap();
+    wait_until(|| standby.node.list_groups().len() == 2).await;
+    let view = wait_for_result(customer, code, "again").await;
+    assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("lapsed"), None));
+    scenario.get_visit().leave().unwrap();
+    complete_purchase(customer, code, "with-consent", 30).await;
+    assert_eq!(scenario.get_funds(), (40, 30));
+}
+
+#[tokio::test]
+async fn price_code_stays_with_its_stall_and_staff_get_a_new_one_from_the_failover() {
+    let (scenario, standby, stall) = start_with_standby().await;
+    assert_eq!(standby.node.find_serving_stall_async(&stall).await.unwrap().get_id(), stall.get_id());
+    let create_code = |stall: &Group| ScannedCode::parse(&stall.create_order_code(30, false).unwrap().code).unwrap();
+    let old_code = create_code(&stall);
+    scenario.till.node.close();
+    submit_purchase(&scenario.customer, &old_code, "old", 30).unwrap();
+    assert!(wait_for_result(&scenario.customer, &old_code, "old").await.is_withdrawn);
+    let failover = standby.node.find_serving_stall_async(&stall).await.unwrap();
+    assert_eq!(failover.get_status().unwrap().stall.unwrap().failover_for, Some(stall.get_id()));
+    complete_purchase(&scenario.customer, &create_code(&failover), "new", 30).await;
+}
+
+#[tokio::test]
+async fn staff_that_have_closed_the_stall_or_its_failover_sell_nothing() {
+    for has_failover in [false, true] {
+        let (scenario, standby, stall) = start_with_standby().await;
+        scenario.till.node.close();
+        if has_failover {
+            dissolve_group(&standby.node.find_serving_stall_async(&stall).await.unwrap()).await;
+        } else {
+            stall.submit("close".parse().unwrap(), Request::Dissolve {}).unwrap();
+        }
+        submit_purchase(&scenario.customer, &scenario.code, "lunch", 30).unwrap();
+        assert!(wait_for_result(&scenario.customer, &scenario.code, "lunch").await.is_withdrawn);
+        assert_eq!(standby.node.list_groups().len(), 1 + usize::from(has_failover));
+    }
+}
+
+#[tokio::test]
+async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_key() {
+    let (mut scenario, standby, stall) = start_with_standby().await;
+    scenario.restart_customer(BACK_UP);
+    scenario.till.node.close();
+    let position = scenario.complete_purchase("lunch", 30).await;
+    let second = scenario.open_second_device();
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    submit_purchase(&second, &scenario.code, "while-silent", 30).unwrap();
+    assert_eq!(wait_for_result(&second, &scenario.code, "while-silent").await.failover_group_id, None);
+
+    let till = Node::open(create_config(&scenario.till.directory), scenario.channel.add_station(false)).unwrap();
+    scenario.stall = till.get_group(stall.get_id()).unwrap();
+    scenario.restart_customer(RESTORE);
+    assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
+    let has_listed_failover = || {
+        let file = scenario.stall.update(huddle_node::engine::Engine::export_statement).map(|view| view.file);
+        let proof = verify_proof_file(file.unwrap_or_default().as_bytes(), None, &DirectVerifier);
+        matches!(proof, Ok(Proof::Statement(statement)) if statement.iter_listed_stalls().count() == 1)
+    };
+    wait_until(has_listed_failover).await;
+    submit_purchase(&second, &scenario.code, "lunch", 30).unwrap();
+    assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.reason.as_deref(), Some("ambiguous_id"));
+    assert_eq!((scenario.get_takings(), standby.node.list_groups().len()), (0, 2));
+}
+
+#[tokio::test]
+async fn customer_on_unicast_pays_the_failover_stall() {
+    let [till, standby, customer] = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let stall = till.node.open_stall(&issue_vendor_identity()).unwrap();
+    join_staff(&standby, &stall).await;
+    let code = stall.create_payment_code(false).unwrap();
+    customer.node.add_ticket(issue_ticket(0)).unwrap();
+    complete_purchase(&customer, &code, "first", 5).await;
+    till.node.close();
+    // The customer takes the till to be present for 2 s after its last answer, and would sign for it.
+    tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
+    customer.node.pay_code(&code, "", "second".parse().unwrap(), 5, String::new(), PurchaseOptions::default()).unwrap();
+    let view = wait_for_result(&customer, &code, "second").await;
+    assert_eq!((view.state, view.failover_group_id.is_some()), (SubmissionState::Applied, true));
 }
 
 #[tokio::test]

@@ -1,0 +1,234 @@
+//! Staff of a stall with one voter, which send its customers to another stall while that till is silent.
+//!
+//! **A standby sends nothing unless a customer's `Hello` goes unanswered, or its caller asks.** Its verdict only decides where
+//! an unsigned purchase is offered, so a wrong one changes no result.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use huddle_link::{CustomerInput, CustomerLink, LinkError};
+use huddle_types::{
+    Destination, GroupId, GroupKey, Hash, Instant, Invite, KeySeed, Medium, PeerId, PublicKey, StallCode, Transmit,
+    codec,
+};
+
+use crate::frame::{Frame, Part, Query, SessionName};
+use crate::seal::{Session, StallSecret, seal_value, unseal_value};
+
+/// A customer repeats its `Hello` at this interval, and so does a standby.
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
+/// On a broadcast medium, a standby overhears an answer to one of the customer's first three attempts, and sends no probe.
+const FIRST_PROBE_DELAY: Duration = Duration::from_millis(450);
+/// With [`FIRST_PROBE_DELAY`] that is about 2 s. At 20% loss each way, a live till misses all of them once in a million times.
+/// Probes are counted and not timed, so a pause of this device does not count against the till.
+const PROBE_COUNT: u32 = 10;
+/// Each later standby sends this many more, for about a second, in which the earlier one's invite reaches it.
+const PROBE_COUNT_PER_RANK: u32 = 7;
+/// By the time of the verdict the customers have backed off, so all copies must be lost less than once in a hundred times.
+const FIRST_REDIRECT_COPY_COUNT: usize = 3;
+const MIN_REDIRECT_INTERVAL: Duration = Duration::from_millis(100);
+/// Further customers get their redirect after a retry.
+const MAX_WAITING_COUNT: usize = 64;
+const ASSUMED_DELIVERY_RATIO: f64 = 0.8;
+
+/// What a [`Standby`] knows of the till.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TillState {
+    /// It has answered since the last `Hello`.
+    Answering,
+    /// The standby is probing it.
+    Suspected,
+    /// It has answered no probe, and nobody since.
+    Silent,
+}
+
+/// The parameters of a [`Standby`].
+pub struct StandbyConfig {
+    /// The stall.
+    pub group: GroupId,
+    /// Its key, which opens the customers' queries.
+    pub group_key: GroupKey,
+    /// The vendor's secret, which seals the invites. A code that customers join with holds the group key.
+    pub vendor_seed: KeySeed,
+    /// This device's key.
+    pub key: PublicKey,
+    /// How datagrams reach the customers.
+    pub medium: Medium,
+    /// The size of the largest datagram that the transport carries.
+    pub max_payload_bytes: usize,
+}
+
+/// What the caller of a [`Standby`] must do.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum StandbyOutput {
+    /// Find or open a stall for the waiting customers, and pass its code to [`Standby::send_redirect`].
+    RedirectNeeded,
+    /// Other staff ask this device to join their failover stall.
+    Invite(Box<Invite>),
+}
+
+/// One staff device's watch over one stall. It holds nothing that must survive a crash.
+///
+/// After any call that takes `now`, drain [`poll_transmit`](Self::poll_transmit) and then [`poll_output`](Self::poll_output).
+pub struct Standby {
+    link: CustomerLink,
+    secret: StallSecret,
+    /// Equal on all staff, so that none takes another's probe for a customer.
+    probe: Frame,
+    invite_key: Hash,
+    key: PublicKey,
+    medium: Medium,
+    /// The index among the staff without a vote. The till has none, and only receives invites.
+    rank: Option<u32>,
+    is_silent: bool,
+    /// When the next probe is due, and how many are unanswered.
+    suspicion: Option<(Instant, u32)>,
+    waiting_customers: BTreeSet<PeerId>,
+    redirect_copy_count: usize,
+    next_redirect_at: Instant,
+    outputs: VecDeque<StandbyOutput>,
+    transmits: VecDeque<Transmit>,
+}
+
+impl Standby {
+    /// Creates a standby without a rank.
+    pub fn new(now: Instant, config: StandbyConfig) -> Result<Self, LinkError> {
+        let secret = StallSecret::from_group_key(&config.group_key);
+        let probe_seed = Hash::compute("huddle/probe-session", &config.vendor_seed).0;
+        let session =
+            Session::initiate(&secret.get_exchange_key(), probe_seed).expect("the key is derived from a hash");
+        let (first_voter, roster, trusted_epoch, round, opened) = Default::default();
+        let query = Query { first_voter, roster, trusted_epoch, round, opened, parts: vec![Part::Hello] };
+        Ok(Self {
+            link: CustomerLink::new(&config.group, config.max_payload_bytes, now.0 as u8)?,
+            probe: session.seal_query(&query, false),
+            invite_key: Hash::compute("huddle/failover-invite", &config.vendor_seed),
+            key: config.key,
+            medium: config.medium,
+            rank: None,
+            is_silent: false,
+            suspicion: None,
+            waiting_customers: BTreeSet::new(),
+            redirect_copy_count: 1,
+            next_redirect_at: now,
+            outputs: VecDeque::new(),
+            transmits: VecDeque::new(),
+            secret,
+        })
+    }
+
+    /// Sets this device's index among the staff without a vote, or `None` if it is the till.
+    pub fn set_rank(&mut self, rank: Option<u32>) {
+        self.rank = rank;
+        if rank.is_none() {
+            self.clear_suspicion();
+        }
+    }
+
+    /// Returns the present verdict.
+    pub fn get_till_state(&self) -> TillState {
+        match (self.is_silent, self.suspicion) {
+            (true, _) => TillState::Silent,
+            (false, Some(_)) => TillState::Suspected,
+            (false, None) => TillState::Answering,
+        }
+    }
+
+    /// Starts probing the till, although no customer waits.
+    pub fn check_till(&mut self, now: Instant) {
+        self.suspect_till(now);
+    }
+
+    fn suspect_till(&mut self, first_probe_at: Instant) {
+        if self.rank.is_some() {
+            self.suspicion.get_or_insert((first_probe_at, 0));
+        }
+    }
+
+    fn clear_suspicion(&mut self) {
+        (self.is_silent, self.suspicion, self.waiting_customers) = Default::default();
+    }
+
+    /// Processes any datagram that the device hears.
+    pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
+        let CustomerInput::Frame(frame) = self.link.handle_datagram(now, peer, datagram) else { return };
+        match codec::decode(&frame) {
+            Ok(Frame::Open { .. } | Frame::Share(_)) => self.clear_suspicion(),
+            Ok(Frame::Invite(ciphertext)) => {
+                let invite = unseal_value(&self.invite_key, &ciphertext).filter(|(key, _)| self.key == *key);
+                self.outputs.extend(invite.map(|(_, invite)| StandbyOutput::Invite(invite)));
+            }
+            Ok(frame) if frame == self.probe || self.rank.is_none() => {}
+            Ok(Frame::Query { session, ciphertext }) => self.handle_query(now, peer, session, &ciphertext),
+            Ok(Frame::Redirect(_)) | Err(_) => {}
+        }
+    }
+
+    fn handle_query(&mut self, now: Instant, peer: PeerId, session: SessionName, ciphertext: &[u8]) {
+        if self.secret.unseal_query(session, ciphertext).is_some_and(|(_, query)| query.parts.contains(&Part::Hello)) {
+            if self.waiting_customers.len() < MAX_WAITING_COUNT {
+                self.waiting_customers.insert(peer);
+            }
+            self.suspect_till(now + FIRST_PROBE_DELAY);
+            self.request_redirect(now);
+        }
+    }
+
+    fn request_redirect(&mut self, now: Instant) {
+        if self.is_silent && !self.waiting_customers.is_empty() && now >= self.next_redirect_at {
+            self.next_redirect_at = now + MIN_REDIRECT_INTERVAL;
+            self.outputs.push_back(StandbyOutput::RedirectNeeded);
+        }
+    }
+
+    /// Sends the waiting customers to the stall of `code`, unless the till has answered meanwhile.
+    pub fn send_redirect(&mut self, code: StallCode) {
+        let mut destinations =
+            Vec::from_iter(std::mem::take(&mut self.waiting_customers).into_iter().map(Destination::Peer));
+        if self.medium == Medium::Broadcast {
+            destinations.truncate(1);
+            destinations.fill(Destination::Broadcast);
+        }
+        let (frame, copy_count) =
+            (Frame::Redirect(Box::new(code)), std::mem::replace(&mut self.redirect_copy_count, 1));
+        destinations.repeat(copy_count).into_iter().for_each(|destination| self.send_frame(destination, &frame));
+    }
+
+    /// Sends `invite`, which admits one device to a failover stall, to the staff device with `key`.
+    pub fn send_invite(&mut self, key: PublicKey, invite: &Invite) {
+        self.send_frame(Destination::Broadcast, &Frame::Invite(seal_value(&self.invite_key, &(key, invite))));
+    }
+
+    fn send_frame(&mut self, destination: Destination, frame: &Frame) {
+        let datagrams = self.link.seal_frame(&codec::encode(frame), ASSUMED_DELIVERY_RATIO).expect("a code is bounded");
+        self.transmits.extend(datagrams.into_iter().map(|payload| Transmit { destination, payload }));
+    }
+
+    /// Returns the next thing that the caller must do.
+    pub fn poll_output(&mut self) -> Option<StandbyOutput> {
+        self.outputs.pop_front()
+    }
+
+    /// Returns the next datagram to send to the stall's group.
+    pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
+        match self.suspicion.take_if(|(due_at, _)| *due_at <= now) {
+            // Without a broadcast medium, only a probe shows that the till has returned.
+            Some(_) if self.is_silent => self.send_frame(Destination::Broadcast, &self.probe.clone()),
+            Some((_, count)) if count < PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) => {
+                self.suspicion = Some((now + PROBE_INTERVAL.mul_f64(self.link.get_backoff_factor(now)), count + 1));
+                self.send_frame(Destination::Broadcast, &self.probe.clone());
+            }
+            Some(_) => {
+                (self.is_silent, self.redirect_copy_count) = (true, FIRST_REDIRECT_COPY_COUNT);
+                self.request_redirect(now);
+            }
+            None => {}
+        }
+        self.transmits.pop_front()
+    }
+
+    /// Returns when to call [`poll_transmit`](Self::poll_transmit).
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.suspicion.map(|(due_at, _)| due_at)
+    }
+}

@@ -1,0 +1,116 @@
+//! Chooses, opens and joins the stalls that serve a vendor's customers while a till is silent.
+//!
+//! A device opens at most one failover stall for a stall, and none once it knows that staff have closed one of them.
+
+use huddle_customer::{Standby, TillState};
+use huddle_engine::{Engine, NewGroup, Phase};
+use huddle_types::{Genesis, GroupId, Invite, StallCode};
+
+use super::Node;
+use crate::error::Result;
+use crate::failover::list_staff;
+use crate::group::Group;
+
+impl Node {
+    /// Returns the stall at which the customers of `group` can pay now, for a price code. That is `group`, unless this device
+    /// is of its staff and its only voter is silent for 2 s. The device then uses a failover stall, and opens one if need be.
+    pub fn find_serving_stall(&self, group: &Group) -> Result<Group> {
+        self.device.context.block_on(self.find_serving_stall_async(group))
+    }
+
+    /// Like [`Self::find_serving_stall`], without blocking the thread while it probes the till.
+    pub async fn find_serving_stall_async(&self, group: &Group) -> Result<Group> {
+        let (failover, mut stall) = (&self.device.failover, group.clone());
+        // Each step selects a stall that is not known to be silent.
+        loop {
+            let mut changes = failover.changes.subscribe();
+            failover.update_standby(&self.device, stall.get_id(), Standby::check_till);
+            while failover.get_till_state(stall.get_id()) == Some(TillState::Suspected) {
+                changes.changed().await.expect("the device owns the sender");
+            }
+            if failover.get_till_state(stall.get_id()) != Some(TillState::Silent) {
+                return Ok(stall);
+            }
+            let Some(next_stall) = self.select_failover_stall(&stall)? else { return Ok(stall) };
+            stall = next_stall;
+        }
+    }
+
+    /// Sends the customers that wait for the silent stall `group_id` to another.
+    pub(crate) fn redirect_customers(&self, group_id: GroupId) -> Result<()> {
+        let Some(stall) = self.select_failover_stall(&self.get_stored_group(group_id)?)? else { return Ok(()) };
+        // The till sends the chain to a customer that needs it.
+        let code = StallCode { chain: Vec::new(), ..stall.create_customer_code()?.stall };
+        self.device.failover.update_standby(&self.device, group_id, |standby, _| standby.send_redirect(code));
+        Ok(())
+    }
+
+    /// Returns a stall that replaces `silent_stall` or is a failover for the same stall: this device's own, or else one that
+    /// is not known to be silent, or else a new one.
+    fn select_failover_stall(&self, silent_stall: &Group) -> Result<Option<Group>> {
+        let read_stall =
+            |engine: &Engine, _| Ok((engine.get_genesis().get_failover_origin(), engine.get_vendor_identity()?));
+        let (origin, Some(identity)) = silent_stall.read(read_stall)? else { return Ok(None) };
+        let origin = origin.unwrap_or(silent_stall.get_id());
+        let _guard = self.device.stall_opening_lock.lock();
+        let stalls = self.device.read_known_stalls(identity.get_key());
+        let (mut candidate, mut may_open) = (None, true);
+        for id in stalls.list_ids() {
+            let record = stalls.get_record(id).expect("the id is listed");
+            let is_alternative = record.genesis.as_ref().and_then(Genesis::get_failover_origin) == Some(origin)
+                || stalls.iter_predecessors(id).any(|previous| previous == origin);
+            if !is_alternative && id != origin {
+                continue;
+            }
+            may_open &= !record.is_till;
+            let Ok((group, status)) =
+                self.get_stored_group(id).and_then(|group| Ok((group.clone(), group.get_status()?)))
+            else {
+                continue;
+            };
+            if group.read(|engine, _| Ok(engine.has_ended()))? {
+                may_open = false;
+            } else if is_alternative && status.voters == [status.key] && status.phase == Phase::Voting {
+                return Ok(Some(group));
+            } else if is_alternative
+                && status.voters != [status.key]
+                && self.device.failover.get_till_state(id) != Some(TillState::Silent)
+            {
+                candidate.get_or_insert(group);
+            }
+        }
+        if candidate.is_some() || !may_open {
+            return Ok(candidate);
+        }
+        tracing::warn!(%origin, "the till is silent, so this device opens a failover stall");
+        self.found_stall(&identity, |config| NewGroup::new_failover_stall(config, &identity, origin)).map(Some)
+    }
+
+    /// Invites each staff device of the stall `origin` that has never joined this device's failover stall `own_id`.
+    pub(crate) fn invite_staff(&self, origin: GroupId, own_id: GroupId) -> Result<()> {
+        let own_stall = self.get_stored_group(own_id)?;
+        let members = own_stall.list_members()?;
+        let staff = self.get_stored_group(origin)?.read(|engine, _| Ok(list_staff(engine)))?;
+        for key in staff.into_iter().map(|each| each.key).filter(|&key| members.iter().all(|member| member.key != key))
+        {
+            let invite = own_stall.create_invite()?;
+            self.device.failover.update_standby(&self.device, origin, |standby, _| standby.send_invite(key, &invite));
+        }
+        Ok(())
+    }
+
+    /// Joins the failover stall of `invite`, which other staff of the stall `origin` have sent, unless this device ever has.
+    pub(crate) fn join_failover_stall(&self, origin: GroupId, invite: &Invite) -> Result<()> {
+        let (genesis, key) = (&invite.genesis, self.get_public_key());
+        let read_staff = |engine: &Engine, _| Ok((engine.get_vendor_key(), list_staff(engine)));
+        let (Some(vendor), staff) = self.get_stored_group(origin)?.read(read_staff)? else { return Ok(()) };
+        let is_known = self.device.read_known_stalls(vendor).get_record(genesis.compute_group_id()).is_some();
+        if let Some(own) = staff.iter().find(|member| member.key == key)
+            && genesis.get_failover_origin() == Some(origin)
+            && !is_known
+        {
+            self.join_group(invite, &own.name)?;
+        }
+        Ok(())
+    }
+}
