@@ -35,3 +35,4 @@ pub use inspector::Inspector;
 pub use link::Link;
 pub use peer_table::PeerTable;
 pub use scheduler::SHARED_STREAM_FRACTION;
+pub use seal::{CUSTOMER_HINT, PROBE_HINT, compute_group_hint};

@@ -15,9 +15,9 @@ const VERSION_SHIFT: u8 = 6;
 const PACKET_FLAG: u8 = 0b10_0000;
 const GROUP_HINT_MASK: u8 = 0b1_1111;
 /// The hint of all stalls' customer datagrams, which no group has.
-pub(crate) const CUSTOMER_HINT: u8 = GROUP_HINT_MASK;
+pub const CUSTOMER_HINT: u8 = GROUP_HINT_MASK;
 /// The same for all groups' probes on a broadcast medium.
-const PROBE_HINT: u8 = CUSTOMER_HINT - 1;
+pub const PROBE_HINT: u8 = CUSTOMER_HINT - 1;
 const HEADER_BYTES: usize = 2;
 const TAG_BYTES: usize = 8;
 
@@ -45,6 +45,11 @@ pub(crate) fn get_group_hint(datagram: &[u8]) -> u8 {
     datagram.first().map_or(0, |header| header & GROUP_HINT_MASK)
 }
 
+/// Returns the low five bits of the first byte of the datagrams of the group with `group_key`.
+pub fn compute_group_hint(group_key: &GroupKey) -> u8 {
+    blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % PROBE_HINT
+}
+
 /// Returns how many datagrams the sender of `datagram` has sent to its group, modulo 256, if it has this wire version.
 pub(crate) fn get_datagram_count(datagram: &[u8]) -> Option<u8> {
     let &[flags, count] = datagram.first_chunk()?;
@@ -64,7 +69,7 @@ impl Cipher {
         Self {
             mac_key: blake3::derive_key("huddle link v1 mac", &group_key.0),
             stream_key: blake3::derive_key("huddle link v1 stream", &group_key.0),
-            group_hint: blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % PROBE_HINT,
+            group_hint: compute_group_hint(group_key),
             sealed_count: 0,
         }
     }

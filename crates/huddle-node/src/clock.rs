@@ -48,8 +48,9 @@ impl Clock {
         (now - Instant::default()).saturating_sub(self.awake_origin.elapsed())
     }
 
-    /// Converts a recent `instant`.
-    pub fn convert_instant(&self, instant: std::time::Instant) -> Instant {
-        self.read_monotonic().saturating_sub(instant.elapsed())
+    /// Returns a function that converts recent instants.
+    pub fn create_converter(&self) -> impl Fn(std::time::Instant) -> Instant + use<> {
+        let (now, awake_now) = (self.read_monotonic(), std::time::Instant::now());
+        move |instant| now.saturating_sub(awake_now.saturating_duration_since(instant))
     }
 }

@@ -274,9 +274,10 @@ impl Group {
     }
 
     pub(crate) fn handle_frames(&self, frames: &[Frame]) {
-        let environment = &self.0.context.environment;
+        let Context { environment, transport, .. } = &*self.0.context;
         // A batch that is overdue has waited for a core, and that time limits this node as much as its processing does.
-        let due_at = frames.first().map(|oldest| oldest.arrival_time + Engine::MAX_RECEIVE_DELAY);
+        let oldest = frames.iter().find(|frame| !transport.is_frame_deferrable(frame.payload));
+        let due_at = oldest.map(|oldest| oldest.arrival_time + Engine::MAX_RECEIVE_DELAY);
         let started_at = due_at.into_iter().fold(environment.read_monotonic(), Instant::min);
         // A group that is not running ignores frames.
         let _ = self.drive_engine(|engine, _| {

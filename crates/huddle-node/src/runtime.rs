@@ -141,10 +141,11 @@ fn receive_frames(device: &Arc<Device>, SystemEnvironment { clock, timer }: &Sys
     let mut is_offline = transport.is_offline();
     transport.receive_frames(&mut |frames| {
         if !frames.is_empty() {
+            let convert_instant = clock.create_converter();
             device.handle_frames(&Vec::from_iter(frames.iter().map(
                 |&ReceivedFrame { source, arrival_time, payload }| Frame {
                     source,
-                    arrival_time: clock.convert_instant(arrival_time),
+                    arrival_time: convert_instant(arrival_time),
                     payload,
                 },
             )));
@@ -156,7 +157,8 @@ fn receive_frames(device: &Arc<Device>, SystemEnvironment { clock, timer }: &Sys
             device.handle_timeout();
         }
         let now = clock.read_monotonic();
-        poll_until = (poll_until.max(now) + POLL_TIME_PER_FRAME * frames.len() as u32).min(now + MAX_POLL_TIME);
+        let urgent_count = frames.iter().filter(|frame| !transport.is_frame_deferrable(frame.payload)).count();
+        poll_until = (poll_until.max(now) + POLL_TIME_PER_FRAME * urgent_count as u32).min(now + MAX_POLL_TIME);
         next_read = if poll_until > now + Engine::MIN_RECEIVE_DELAY {
             timer.wait_for_poll(clock, now + compute_receive_delay(device));
             NextRead::Immediate

@@ -8,7 +8,7 @@ use std::net::UdpSocket;
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
-use huddle_radio::emulator::wire::Message;
+use huddle_radio::emulator::wire::{FrameFilter, HintSet, MAX_DEFERRAL, Message};
 use huddle_radio::{Emulator, RadioConfig, RadioFault};
 use huddle_types::{Destination, Medium, PeerId};
 
@@ -154,4 +154,35 @@ fn malformed_and_oversized_datagrams_are_counted_and_dropped() {
     assert_eq!(receiver.receive_frame(), b"valid");
     let statistics = emulator.get_statistics();
     assert_eq!((statistics.rejected_count, statistics.radio.oversized_count, statistics.dispatched_count), (4, 1, 1));
+}
+
+#[test]
+fn filter_defers_shortens_or_drops_the_frames_that_do_not_wake_a_station() {
+    let (_emulator, sender, receiver) = start_emulator(RadioConfig { loss: 0.0, ..RadioConfig::default() });
+    let set_filter = |wake, whole| {
+        let message = Message::SetFilter { station: receiver.id, filter: FrameFilter { wake, whole } };
+        receiver.socket.send(&message.encode()).unwrap();
+        receiver.await_welcome();
+    };
+    set_filter(HintSet::from_hint(1), HintSet::from_hint(2));
+    let sent_at = Instant::now();
+    sender.send_frame(&[3; 500]);
+    let datagram = receiver.receive_datagram();
+    let Some(Message::DeliverWithHeaders(frames, headers)) = Message::decode(&datagram) else { panic!("{datagram:?}") };
+    assert!(frames.is_empty() && sent_at.elapsed() > MAX_DEFERRAL * 3 / 4);
+    assert_eq!(Vec::from_iter(headers.iter().map(|header| (header.first_bytes, header.length))), [([3, 3], 500)]);
+    assert!(headers[0].delay_us < -(MAX_DEFERRAL.as_micros() as i32) / 2, "the header keeps its arrival time");
+
+    (1..=2).for_each(|hint| sender.send_frame(&[32 + hint; 100]));
+    assert_eq!([receiver.receive_frame(), receiver.receive_frame()], [[33; 100], [34; 100]]);
+
+    set_filter(HintSet::EMPTY, HintSet::from_hint(2));
+    (1..=2).for_each(|hint| sender.send_frame(&[hint; 100]));
+    assert_eq!(receiver.receive_frame(), [2; 100]);
+
+    // A transmission replaces a filter that was lost.
+    receiver.send_frame(&[1; 10]);
+    receiver.await_welcome();
+    sender.send_frame(&[1; 100]);
+    assert_eq!(receiver.receive_frame(), [1; 100]);
 }

@@ -88,6 +88,12 @@ pub trait Transport: Send + Sync {
     /// this once, on a thread of its own.
     fn receive_frames(&self, handle_frames: &mut FrameHandler);
 
+    /// Returns whether the frame `payload` is of no group of this device, so that [`Self::receive_frames`] may pass it late
+    /// instead of waking the node. Such a frame only tells how busy the channel is.
+    fn is_frame_deferrable(&self, _payload: &[u8]) -> bool {
+        false
+    }
+
     /// Makes the present or a later call to [`Self::receive_frames`] return.
     fn close(&self);
 

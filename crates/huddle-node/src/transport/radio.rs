@@ -1,48 +1,49 @@
 //! UDP through the radio emulator.
 
-use std::collections::VecDeque;
+mod held_frames;
+
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
-use huddle_radio::emulator::wire::{KEEPALIVE_INTERVAL, Message};
-use huddle_types::{GroupId, PeerId, Transmit};
+use huddle_link::{CUSTOMER_HINT, PROBE_HINT, compute_group_hint};
+use huddle_radio::emulator::wire::{FrameFilter, HintSet, KEEPALIVE_INTERVAL, Message};
+use huddle_types::{GroupId, Medium, PeerId, Transmit};
+use parking_lot::Mutex;
 
-use super::socket::{Datagram, Socket};
-use super::{FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
+use self::held_frames::HeldFrames;
+use super::socket::Socket;
+use super::{Discovery, FrameHandler, NextRead, Transport, TransportProperties};
 
 const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTACH_ATTEMPT_COUNT: u32 = 20;
-/// Limit on the frames that are not due yet.
-const MAX_HELD_FRAMES: usize = 4096;
 
-/// Frames that the emulator has sent ahead, by arrival time.
-#[derive(Default)]
-struct HeldFrames(VecDeque<(Instant, PeerId, Vec<u8>)>);
+/// A reason to wake for frames.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Member,
+    Staff,
+    Customer,
+}
 
-impl HeldFrames {
-    fn insert_datagram(&mut self, datagram: &Datagram) {
-        let Some(Message::Deliver(frames)) = Message::decode(&datagram.bytes) else { return };
-        for frame in frames.iter().take(MAX_HELD_FRAMES - self.0.len()) {
-            let arrival_time = frame.compute_arrival_time(datagram.arrival_time);
-            self.0.insert(self.count_due_frames(arrival_time), (arrival_time, frame.source, frame.payload.to_vec()));
-        }
-    }
+/// What the device listens for.
+struct Interests {
+    /// The hint of each role's frames.
+    hints: BTreeMap<(GroupId, Role), u8>,
+    /// A customer listens for its stall also while it has nothing to send.
+    has_visited: bool,
+    filter: FrameFilter,
+}
 
-    fn count_due_frames(&self, now: Instant) -> usize {
-        self.0.partition_point(|&(arrival_time, ..)| arrival_time <= now)
-    }
-
-    fn release_due_frames(&mut self, next_read: NextRead, handle_frames: &mut FrameHandler) -> NextRead {
-        let due_count = self.count_due_frames(Instant::now());
-        if due_count == 0 && next_read == NextRead::Blocking {
-            return next_read;
-        }
-        let due: Vec<_> = self.0.drain(..due_count).collect();
-        let frames =
-            due.iter().map(|&(arrival_time, source, ref payload)| ReceivedFrame { source, arrival_time, payload });
-        handle_frames(&frames.collect::<Vec<_>>())
+impl Interests {
+    fn compute_filter(&self) -> FrameFilter {
+        let wake = self.hints.values().fold(HintSet::EMPTY, |set, &hint| set | HintSet::from_hint(hint));
+        let select_hint = |hint, is_needed| if is_needed { HintSet::from_hint(hint) } else { HintSet::EMPTY };
+        let is_member = self.hints.keys().any(|(_, role)| *role == Role::Member);
+        let whole = select_hint(PROBE_HINT, is_member) | select_hint(CUSTOMER_HINT, is_member || self.has_visited);
+        FrameFilter { wake, whole }
     }
 }
 
@@ -52,6 +53,7 @@ pub(super) struct RadioTransport {
     station: PeerId,
     properties: TransportProperties,
     bitrate_bps: Option<NonZeroU64>,
+    interests: Mutex<Interests>,
 }
 
 impl RadioTransport {
@@ -65,7 +67,31 @@ impl RadioTransport {
         };
         let socket = Socket::bind(SocketAddr::new(local_ip, 0))?;
         let (properties, bitrate_bps) = attach_station(&socket, emulator, station)?;
-        Ok(Self { socket, emulator, station, properties, bitrate_bps })
+        let interests = Mutex::new(Interests { hints: BTreeMap::new(), has_visited: false, filter: FrameFilter::ALL });
+        let transport = Self { socket, emulator, station, properties, bitrate_bps, interests };
+        transport.update_interests(|_| ());
+        Ok(transport)
+    }
+
+    fn get_filter(&self) -> FrameFilter {
+        self.interests.lock().filter
+    }
+
+    /// A unicast medium needs no filter.
+    fn update_interests(&self, update: impl FnOnce(&mut Interests)) {
+        let mut interests = self.interests.lock();
+        update(&mut interests);
+        let filter = interests.compute_filter();
+        if self.properties.medium == Medium::Broadcast && std::mem::replace(&mut interests.filter, filter) != filter {
+            self.send_filter(&interests);
+        }
+    }
+
+    fn send_filter(&self, interests: &Interests) {
+        let message = Message::SetFilter { station: self.station, filter: interests.filter };
+        if let Err(error) = self.socket.send_datagram(self.emulator, &message.encode()) {
+            tracing::debug!(%error, "failed to send the frame filter to the radio emulator");
+        }
     }
 }
 
@@ -104,25 +130,59 @@ impl Transport for RadioTransport {
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {
-        let keepalive = Message::Attach { station: self.station }.encode();
         let (mut held, mut keepalive_at, mut next_read) = (HeldFrames::default(), Instant::now(), NextRead::Blocking);
         while self.socket.is_open() {
             if keepalive_at <= Instant::now() {
                 keepalive_at = Instant::now() + KEEPALIVE_INTERVAL;
-                if let Err(error) = self.socket.send_datagram(self.emulator, &keepalive) {
-                    tracing::debug!(%error, "failed to send a keepalive to the radio emulator");
-                }
+                self.send_filter(&self.interests.lock());
             }
-            let deadline = held.0.front().map_or(keepalive_at, |&(arrival_time, ..)| arrival_time.min(keepalive_at));
+            let deadline = held.find_deadline(self.get_filter()).map_or(keepalive_at, |time| time.min(keepalive_at));
             // At the deadline, the socket may hold frames that precede the held ones.
             let datagrams = self.socket.receive_datagrams(next_read, Some(deadline));
             let datagrams = datagrams.or_else(|| self.socket.receive_datagrams(NextRead::Immediate, None));
-            datagrams.iter().flatten().for_each(|datagram| held.insert_datagram(datagram));
-            next_read = held.release_due_frames(next_read, handle_frames);
+            datagrams
+                .iter()
+                .flatten()
+                .for_each(|datagram| held.insert_datagram(datagram.arrival_time, &datagram.bytes));
+            let now = Instant::now();
+            if next_read == NextRead::Immediate || held.is_release_due(now, self.get_filter()) {
+                next_read = held.release_frames(now, &mut *handle_frames);
+            }
         }
     }
 
     fn close(&self) {
         self.socket.close();
+    }
+
+    fn is_frame_deferrable(&self, payload: &[u8]) -> bool {
+        !self.get_filter().wake.matches_payload(payload)
+    }
+
+    fn start_discovery(&self, Discovery { group_id, group_key, .. }: Discovery<'_>) {
+        self.update_interests(|interests| {
+            _ = interests.hints.insert((group_id, Role::Member), compute_group_hint(&group_key))
+        });
+    }
+
+    fn stop_discovery(&self, group_id: GroupId) {
+        self.update_interests(|interests| {
+            interests.hints.retain(|(id, role), _| *id != group_id || *role == Role::Customer)
+        });
+    }
+
+    fn accept_customers(&self, group_id: GroupId) {
+        self.update_interests(|interests| _ = interests.hints.insert((group_id, Role::Staff), CUSTOMER_HINT));
+    }
+
+    fn start_visit(&self, group_id: GroupId, _: &[SocketAddr]) {
+        self.update_interests(|interests| {
+            interests.hints.insert((group_id, Role::Customer), CUSTOMER_HINT);
+            interests.has_visited = true;
+        });
+    }
+
+    fn stop_visit(&self, group_id: GroupId) {
+        self.update_interests(|interests| _ = interests.hints.remove(&(group_id, Role::Customer)));
     }
 }

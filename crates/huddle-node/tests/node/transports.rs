@@ -36,6 +36,19 @@ async fn radio_emulator_carries_payments() {
 }
 
 #[tokio::test]
+async fn radio_emulator_passes_frames_only_to_devices_that_listen() {
+    let emulator = Emulator::start("127.0.0.1:0".parse().unwrap(), RadioConfig::default(), 1).unwrap();
+    let open_device = |()| Device::open(open_transport(&format!("radio:{}", emulator.get_address())));
+    let (devices, [neighbor, bystander]) = ([(); 4].map(open_device), [(); 2].map(open_device));
+    let neighbor_group = neighbor.node.create_group(Default::default()).unwrap();
+    check_payments(&devices).await;
+    assert_eq!(bystander.node.get_metrics().counters["received_datagrams"], 0);
+    // Another group measures the channel from the frames' headers.
+    let counters = neighbor_group.read(|engine, _| Ok(engine.get_metrics().counters)).unwrap();
+    assert!(counters["link_drops_wrong_key"] > 20 && counters["link_received_count"] == 0, "{counters:?}");
+}
+
+#[tokio::test]
 async fn host_transport_carries_payments_along_a_chain_of_small_frame_links() {
     let transports = Arc::new(OnceLock::<[Arc<HostTransport>; 4]>::new());
     let create_transport = |source: usize| {

@@ -1,6 +1,6 @@
 //! The emulator's state: the radio model and the UDP address of each station.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use hdrhistogram::Histogram;
 use huddle_types::{Instant, PeerId};
 
 use super::EmulatorStatistics;
-use super::wire::{Message, ScheduledFrame};
+use super::wire::{FrameFilter, FrameHeader, HEADER_BYTES, HintSet, MAX_DEFERRAL, Message, ScheduledFrame};
 use crate::config::convert_to_micros;
 use crate::{Delivery, Placement, Radio};
 
@@ -23,6 +23,8 @@ const LEAD_RATIO: f64 = 0.4;
 /// A bundle of several frames holds at most this many bytes, counting [`FRAME_HEADER_BYTES`] for each.
 const MAX_BUNDLE_BYTES: usize = 8192;
 const FRAME_HEADER_BYTES: usize = 16;
+/// Deferred frames are sent once they have this many bytes, so that they usually take one bundle.
+const MAX_DEFERRED_BYTES: usize = MAX_BUNDLE_BYTES * 3 / 4;
 /// Multiples of this, modulo 1, cover the line evenly however many stations attach.
 const GOLDEN_RATIO_FRACTION: f64 = 0.618_033_988_749_895;
 
@@ -31,23 +33,75 @@ struct Endpoint {
     address: Option<SocketAddr>,
     /// `None` for a station that never expires.
     expires_at: Option<Instant>,
+    filter: FrameFilter,
+    /// The deliveries that were not sent yet, their size in a bundle, and the earliest of their times.
+    queue: Vec<Delivery>,
+    queued_bytes: usize,
+    oldest_time: Option<Instant>,
+}
+
+impl Endpoint {
+    fn new(address: Option<SocketAddr>, expires_at: Option<Instant>) -> Self {
+        Self { address, expires_at, filter: FrameFilter::ALL, queue: Vec::new(), queued_bytes: 0, oldest_time: None }
+    }
+
+    /// Queues `delivery` unless the filter drops it. Returns whether the queue is to be sent now.
+    fn queue_delivery(&mut self, delivery: Delivery) -> bool {
+        if self.filter.wake == HintSet::EMPTY && !self.filter.whole.matches_payload(&delivery.payload) {
+            return false;
+        }
+        let wakes_station = self.filter.wake.matches_payload(&delivery.payload);
+        self.queued_bytes += count_bundle_bytes(self.filter, &delivery);
+        self.oldest_time = Some(self.oldest_time.map_or(delivery.time, |time| time.min(delivery.time)));
+        self.queue.push(delivery);
+        wakes_station || self.queued_bytes > MAX_DEFERRED_BYTES
+    }
+
+    /// Removes the earliest deliveries that fit one bundle.
+    fn take_deliveries(&mut self) -> Vec<Delivery> {
+        self.queue.sort_by_key(|delivery| delivery.time);
+        let mut byte_count = 0;
+        let fitting = self.queue.iter().take_while(|delivery| {
+            byte_count += count_bundle_bytes(self.filter, delivery);
+            byte_count <= MAX_BUNDLE_BYTES
+        });
+        let count = fitting.count().max(1).min(self.queue.len());
+        let deliveries = self.queue.drain(..count).collect();
+        // A remainder is sent at once.
+        (self.queued_bytes, self.oldest_time) = (0, None);
+        deliveries
+    }
+}
+
+/// Returns the first bytes of `payload`, if they are all that `filter` needs of it.
+fn select_header(filter: FrameFilter, payload: &[u8]) -> Option<[u8; HEADER_BYTES]> {
+    payload.first_chunk().copied().filter(|_| !(filter.wake | filter.whole).matches_payload(payload))
+}
+
+fn count_bundle_bytes(filter: FrameFilter, Delivery { payload, .. }: &Delivery) -> usize {
+    FRAME_HEADER_BYTES + select_header(filter, payload).map_or(payload.len(), |_| HEADER_BYTES)
 }
 
 /// The frames of one datagram to one station.
 pub(super) struct Bundle {
     pub address: SocketAddr,
+    filter: FrameFilter,
     deliveries: Vec<Delivery>,
 }
 
 impl Bundle {
     /// Returns the datagram to send at `now`.
     pub fn encode(&self, now: Instant) -> Vec<u8> {
-        let frames = self.deliveries.iter().map(|delivery| {
-            let delay_us = delivery.time.0.cast_signed() - now.0.cast_signed();
-            let delay_us = delay_us.clamp(i32::MIN.into(), i32::MAX.into()) as i32;
-            ScheduledFrame { source: delivery.source, delay_us, payload: &delivery.payload }
-        });
-        Message::Deliver(frames.collect()).encode()
+        let (mut frames, mut headers) = (Vec::new(), Vec::with_capacity(self.deliveries.len()));
+        for &Delivery { time, source, ref payload, .. } in &self.deliveries {
+            let delay_us = (time.0.cast_signed() - now.0.cast_signed()).clamp(i32::MIN.into(), i32::MAX.into()) as i32;
+            match select_header(self.filter, payload).zip(payload.len().try_into().ok()) {
+                Some((first_bytes, length)) => headers.push(FrameHeader { source, delay_us, first_bytes, length }),
+                None => frames.push(ScheduledFrame { source, delay_us, payload }),
+            }
+        }
+        if headers.is_empty() { Message::Deliver(frames) } else { Message::DeliverWithHeaders(frames, headers) }
+            .encode()
     }
 }
 
@@ -55,8 +109,10 @@ impl Bundle {
 pub(super) struct Dispatcher {
     pub radio: Radio,
     endpoints: HashMap<PeerId, Endpoint>,
-    /// The deliveries to send now, by receiver.
-    backlog: BTreeMap<PeerId, VecDeque<Delivery>>,
+    /// The stations whose queues are to be sent now.
+    due_stations: BTreeSet<PeerId>,
+    /// No deferred frame is due before this time.
+    deferral_deadline: Option<Instant>,
     attach_count: u32,
     rejected_count: u64,
     dispatched_count: u64,
@@ -69,7 +125,8 @@ impl Dispatcher {
         Self {
             radio,
             endpoints: HashMap::new(),
-            backlog: BTreeMap::new(),
+            due_stations: BTreeSet::new(),
+            deferral_deadline: None,
             dispatched_count: 0,
             attach_count: 0,
             rejected_count: 0,
@@ -79,8 +136,7 @@ impl Dispatcher {
 
     pub fn add_station(&mut self, now: Instant, station: PeerId, placement: Placement) {
         self.radio.add_station(now, station, placement);
-        let address = self.endpoints.get(&station).and_then(|endpoint| endpoint.address);
-        self.endpoints.insert(station, Endpoint { address, expires_at: None });
+        self.endpoints.entry(station).or_insert_with(|| Endpoint::new(None, None)).expires_at = None;
     }
 
     pub fn remove_station(&mut self, now: Instant, station: PeerId) {
@@ -103,6 +159,14 @@ impl Dispatcher {
                 if self.register_address(now, station, address) =>
             {
                 self.radio.handle_transmit(now, station, destination, payload);
+                self.update_filter(station, |filter| FrameFilter {
+                    wake: filter.wake | HintSet::from_payload(payload),
+                    ..filter
+                });
+                None
+            }
+            Some(Message::SetFilter { station, filter }) if self.register_address(now, station, address) => {
+                self.update_filter(station, |_| filter);
                 None
             }
             _ => {
@@ -112,29 +176,30 @@ impl Dispatcher {
         }
     }
 
+    /// Changes the filter of `station`, which is awake and so gets its deferred frames.
+    fn update_filter(&mut self, station: PeerId, update: impl FnOnce(FrameFilter) -> FrameFilter) {
+        let Some(endpoint) = self.endpoints.get_mut(&station) else { return };
+        endpoint.filter = update(endpoint.filter);
+        self.due_stations.extend((!endpoint.queue.is_empty()).then_some(station));
+    }
+
     /// Returns the next bundle to send. Once one delivery is due for sending, so are all that the model has scheduled.
     pub fn poll_bundle(&mut self, now: Instant) -> Option<Bundle> {
         loop {
-            if self.backlog.is_empty() && self.poll_timeout()? <= now {
+            if self.due_stations.is_empty() && self.poll_timeout()? <= now {
                 self.collect_deliveries(now);
             }
-            let (receiver, mut queue) = self.backlog.pop_first()?;
-            let Some(address) = self.endpoints.get(&receiver).and_then(|endpoint| endpoint.address) else { continue };
-            let (mut deliveries, mut byte_count) = (Vec::new(), 0);
-            while let Some(delivery) = queue.pop_front_if(|delivery| {
-                byte_count += delivery.payload.len() + FRAME_HEADER_BYTES;
-                deliveries.is_empty() || byte_count <= MAX_BUNDLE_BYTES
-            }) {
-                let lateness = now - delivery.time;
-                self.lateness_us.saturating_record(lateness.as_micros() as u64);
-                deliveries.extend((lateness < MAX_LATENESS).then_some(delivery));
+            let receiver = self.due_stations.pop_first()?;
+            let Some(endpoint) = self.endpoints.get_mut(&receiver) else { continue };
+            let (mut deliveries, filter) = (endpoint.take_deliveries(), endpoint.filter);
+            for delivery in deliveries.iter().filter(|delivery| filter.wake.matches_payload(&delivery.payload)) {
+                self.lateness_us.saturating_record((now - delivery.time).as_micros() as u64);
             }
-            if !queue.is_empty() {
-                self.backlog.insert(receiver, queue);
-            }
-            self.dispatched_count += deliveries.len() as u64;
-            if !deliveries.is_empty() {
-                return Some(Bundle { address, deliveries });
+            deliveries.retain(|delivery| now - delivery.time < MAX_LATENESS);
+            self.due_stations.extend((!endpoint.queue.is_empty()).then_some(receiver));
+            if let Some(address) = endpoint.address.filter(|_| !deliveries.is_empty()) {
+                self.dispatched_count += deliveries.len() as u64;
+                return Some(Bundle { address, filter, deliveries });
             }
         }
     }
@@ -142,13 +207,28 @@ impl Dispatcher {
     /// Returns when to call [`Self::poll_bundle`] again, after it has returned `None`.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let lead_us = convert_to_micros(LEAD_RATIO * self.radio.get_config().latency_ms);
-        Some(Instant(self.radio.poll_timeout()?.0.saturating_sub(lead_us)))
+        let send_at = self.radio.poll_timeout().map(|time| Instant(time.0.saturating_sub(lead_us)));
+        let overdue = (!self.due_stations.is_empty()).then_some(Instant(0));
+        [send_at, self.deferral_deadline, overdue].into_iter().flatten().min()
     }
 
     fn collect_deliveries(&mut self, now: Instant) {
         self.radio.handle_timeout(now);
-        while let Some(delivery) = self.radio.poll_delivery(Instant(u64::MAX)) {
-            self.backlog.entry(delivery.receiver).or_default().push_back(delivery);
+        for delivery in self.radio.drain_deliveries() {
+            let receiver = delivery.receiver;
+            if self.endpoints.get_mut(&receiver).is_some_and(|endpoint| endpoint.queue_delivery(delivery)) {
+                self.due_stations.insert(receiver);
+            }
+        }
+        self.deferral_deadline = None;
+        for (station, endpoint) in self.endpoints.iter() {
+            let Some(deadline) = endpoint.oldest_time.map(|time| time + MAX_DEFERRAL) else { continue };
+            // The margin lets the stations share the wake-ups of this thread.
+            if deadline <= now + MAX_DEFERRAL / 4 {
+                self.due_stations.insert(*station);
+            } else if !self.due_stations.contains(station) {
+                self.deferral_deadline = self.deferral_deadline.into_iter().chain([deadline]).min();
+            }
         }
     }
 
@@ -168,7 +248,7 @@ impl Dispatcher {
     fn register_address(&mut self, now: Instant, station: PeerId, address: SocketAddr) -> bool {
         let expires_at = Some(now + STATION_TIMEOUT);
         if let Some(endpoint) = self.endpoints.get_mut(&station) {
-            *endpoint = Endpoint { address: Some(address), expires_at: endpoint.expires_at.and(expires_at) };
+            (endpoint.address, endpoint.expires_at) = (Some(address), endpoint.expires_at.and(expires_at));
             return true;
         }
         for (expired, _) in self.endpoints.extract_if(|_, endpoint| endpoint.expires_at.is_some_and(|time| time < now))
@@ -181,7 +261,7 @@ impl Dispatcher {
         let position = (f64::from(self.attach_count) * GOLDEN_RATIO_FRACTION).fract();
         self.attach_count = self.attach_count.wrapping_add(1);
         self.radio.add_station(now, station, Placement { network: 0, position });
-        self.endpoints.insert(station, Endpoint { address: Some(address), expires_at });
+        self.endpoints.insert(station, Endpoint::new(Some(address), expires_at));
         true
     }
 }

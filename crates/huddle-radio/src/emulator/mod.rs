@@ -148,10 +148,10 @@ impl Shared {
     /// Runs `update` with a time read under the lock, so that the model's clock never decreases.
     fn update_dispatcher<T>(&self, update: impl FnOnce(&mut Dispatcher, Instant) -> T) -> T {
         let mut dispatcher = self.dispatcher.lock();
-        let previous_deadline = dispatcher.radio.poll_timeout();
+        let previous_deadline = dispatcher.poll_timeout();
         let result = update(&mut dispatcher, self.read_clock());
         let is_earlier = |deadline| previous_deadline.is_none_or(|previous| deadline < previous);
-        if dispatcher.radio.poll_timeout().is_some_and(is_earlier) {
+        if dispatcher.poll_timeout().is_some_and(is_earlier) {
             self.deadline_changed.notify_all();
         }
         result
