@@ -1,5 +1,6 @@
 //! Virtual voting on one voter's candidates.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use huddle_types::GroupVersion;
@@ -23,10 +24,45 @@ pub(crate) struct Decision {
     pub rule: Rule,
 }
 
+/// How far one voter's chain was searched for the event that fixes its vote.
+#[derive(Debug, Clone, Copy)]
+enum VoteSearch {
+    /// None of this many first events fixes an outcome.
+    Open(usize),
+    Found(VertexId, Outcome),
+}
+
+/// The votes in one slot of the voters without a fork. Their chains only grow, so no event is examined twice.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct VoteCache {
+    /// The slot's voter, the next slot's, and whether the former is a forker: all that a vote depends on besides its event.
+    key: Option<(VoterIndex, Option<VoterIndex>, bool)>,
+    /// Indexed by voter.
+    searches: Vec<Cell<VoteSearch>>,
+}
+
+impl VoteCache {
+    /// Forgets the votes, which a new block renumbers.
+    pub fn clear_votes(&mut self) {
+        self.key = None;
+    }
+
+    /// Forgets the votes unless they are on the slot of `voter`, followed by that of `next_voter`.
+    pub fn select_slot(&mut self, dag: &Dag, voter: VoterIndex, next_voter: Option<VoterIndex>) -> &Self {
+        let key = (voter, next_voter, dag.forkers().contains(voter));
+        if self.key.replace(key) != Some(key) {
+            self.searches.clear();
+            self.searches.resize(dag.scope().voter_count(), Cell::new(VoteSearch::Open(0)));
+        }
+        self
+    }
+}
+
 /// The election of the candidates of `voter`: its events that have no live self-parent.
 pub(crate) struct Election<'a> {
     pub dag: &'a Dag,
     pub rounds: &'a Rounds,
+    pub votes: &'a VoteCache,
     pub stage: Stage,
     pub voter: VoterIndex,
     /// The voter of the next slot. `None` for the last slot, and in the fallback election, which passes no slot.
@@ -70,13 +106,12 @@ impl Election<'_> {
                     certified.insert(observer);
                 }
             };
-            let mut events = dag.iter_voter(observer);
             if dag.forkers().contains(observer) {
                 let is_commitment =
                     |&id: &VertexId| self.rounds.can_commit(dag, id) && self.find_vote(id) == Some(outcome);
-                events.filter(is_commitment).for_each(record_commitment);
+                dag.iter_voter(observer).filter(is_commitment).for_each(record_commitment);
             // Any other voter's events are one chain in order, whose first commitment is also the first to be certified.
-            } else if let Some((id, vote)) = events.find_map(|id| Some((id, self.find_own_outcome(id)?)))
+            } else if let Some((id, vote)) = self.find_chain_vote(observer)
                 && vote == outcome
                 && self.rounds.can_commit(dag, id)
             {
@@ -91,9 +126,27 @@ impl Election<'_> {
 
     /// Finds the outcome that the first self-ancestor of `id` to see a candidate or to pass the slot has fixed.
     fn find_vote(&self, id: VertexId) -> Option<Outcome> {
+        if !self.dag.forkers().contains(id.voter) {
+            let (first, outcome) = self.find_chain_vote(id.voter)?;
+            return (first.position <= id.position).then_some(outcome);
+        }
         std::iter::successors(Some(id), |&id| self.dag.get_self_parent(id))
             .filter_map(|id| self.find_own_outcome(id))
             .last()
+    }
+
+    /// Finds the first event of `observer`, which has no fork, that fixes an outcome, and that outcome.
+    fn find_chain_vote(&self, observer: VoterIndex) -> Option<(VertexId, Outcome)> {
+        let (search, events) = (&self.votes.searches[observer], self.dag.iter_voter(observer));
+        match search.get() {
+            VoteSearch::Found(id, outcome) => Some((id, outcome)),
+            VoteSearch::Open(searched_count) => {
+                let open = VoteSearch::Open(events.len());
+                let vote = events.skip(searched_count).find_map(|id| Some((id, self.find_own_outcome(id)?)));
+                search.set(vote.map_or(open, |(id, outcome)| VoteSearch::Found(id, outcome)));
+                vote
+            }
+        }
     }
 
     /// Finds the outcome that `id` fixes unless an earlier self-ancestor has fixed one.
