@@ -45,11 +45,14 @@ impl GroupClient {
             if predicate(&status) {
                 return Ok(*status);
             }
-            let (code, message) = match (&status.fault, status.phase) {
-                (Some(fault), _) => (fault.code.as_str(), fault.message.clone()),
-                (None, Phase::Left | Phase::JoinWithdrawn | Phase::Expelled) => describe_error(&EngineError::NotMember),
-                (None, Phase::Dissolved) => describe_error(&EngineError::Dissolved),
-                (None, Phase::Archived) => describe_error(&EngineError::GroupArchived),
+            let (code, message) = match (&status.fault, status.phase, &status.join_refusal) {
+                (Some(fault), ..) => (fault.code.as_str(), fault.message.clone()),
+                (None, Phase::Left, Some(reason)) => ("join_rejected", format!("the group refuses the join: {reason}")),
+                (None, Phase::Left | Phase::JoinWithdrawn | Phase::Expelled, _) => {
+                    describe_error(&EngineError::NotMember)
+                }
+                (None, Phase::Dissolved, _) => describe_error(&EngineError::Dissolved),
+                (None, Phase::Archived, _) => describe_error(&EngineError::GroupArchived),
                 _ => continue,
             };
             return Err(ErrorDetail { code: code.into(), message, retryable: false }.into());

@@ -16,7 +16,7 @@ use crate::clock::WallClock;
 use crate::message::Message;
 use crate::node_view::{NodeStatus, NodeView};
 use crate::presence::Progress;
-use crate::tables::LocalState;
+use crate::tables::{LOCAL_STATE, LocalState};
 use crate::{Fault, SubmissionView};
 
 /// An output of a component.
@@ -44,6 +44,10 @@ pub(crate) enum Effect {
     IrreversibleRequest,
     /// An input of the assignment of nonces has changed.
     OutboxStale,
+    /// Nonces must be assigned again at this time, which replaces an earlier one.
+    OutboxRetry(Option<Instant>),
+    /// The reported state is not current until the next commit.
+    ReportOutdated,
     /// The signer has changed which voter ids this store may use.
     VoterIdsChanged,
     /// This run has created this entry with a random salt, so its ordering shows that the ledger is fresh.
@@ -133,6 +137,10 @@ impl Context<'_> {
             self.push_effect(Effect::FetchAccount(id));
         }
         Ok(account)
+    }
+
+    pub fn save_local_state(&mut self) {
+        self.store.put_row(&LOCAL_STATE, &(), self.local);
     }
 
     pub fn set_deadline(&mut self, time: Option<Instant>) {

@@ -4,6 +4,7 @@
 //! and the simulator drive it through the same calls.
 
 mod arrivals;
+mod beacons;
 #[cfg(feature = "uniffi")]
 pub mod bindings;
 mod carry;
@@ -24,8 +25,10 @@ mod freshness;
 mod handover;
 mod late_sales;
 mod log_replication;
+mod membership;
 pub mod message;
 mod missed_records;
+mod monitor;
 mod node_view;
 mod order_state;
 mod outbox;
@@ -54,9 +57,10 @@ mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};
 pub use debts::DebtReport;
-pub use engine::{Barrier, Engine, Hook, HookContext};
+pub use engine::{Engine, Hook, HookContext};
 pub use error::{Error, ErrorClass, Result};
 pub use failure_store::FailureStore;
+pub use freshness::Barrier;
 pub use request::{Guest, Participant, Request, SubmissionId};
 pub use ticket_store::{HeldTicket, TicketStore, TicketUsage};
 pub use view::*;

@@ -30,6 +30,10 @@ pub(crate) struct NodeStatus {
     pub is_ready: bool,
     /// Whether the ledger holds every entry that was final anywhere when recovery started.
     pub is_fresh: bool,
+    /// Whether a salted entry has completed the running proof of freshness.
+    pub has_ordered_entry: bool,
+    /// Whether the ledger has reached the log lengths that a quorum has signed since recovery started.
+    pub is_attested: bool,
     /// Whether clients see this node's state as the group's.
     pub is_current: bool,
     /// Whether this store was restored, or has replaced a lost one.
@@ -137,6 +141,10 @@ impl<'a> NodeView<'a> {
     /// Returns [`Self::find_account_state`] of this node's account. An unreadable state counts as not fetched.
     pub fn find_own_account_state(&self) -> Option<Cow<'a, Account>> {
         self.find_account_state(self.own_account?).ok().flatten()
+    }
+
+    pub fn has_open_account(&self) -> bool {
+        self.get_own_account().is_some_and(Account::is_open)
     }
 
     pub fn is_account_closed(&self) -> bool {

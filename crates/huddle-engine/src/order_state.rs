@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use huddle_consensus::Consensus;
 use huddle_types::{AccountId, Event, Item, LogRecord, Operation, RecordBody};
 
 const RECENT_EVENT_COUNT: usize = 512;
@@ -16,6 +17,11 @@ pub(crate) struct OrderState {
 }
 
 impl OrderState {
+    /// Returns whether the group has nothing to order.
+    pub fn is_idle(&self, consensus: &Consensus) -> bool {
+        !self.needs_blocks && !consensus.has_unordered_payload()
+    }
+
     /// Records the ordered `event`, whose execution gave `records`.
     pub fn record_event(&mut self, event: Arc<Event>, records: &[LogRecord]) {
         self.needs_blocks |= needs_block_end(&event, records);

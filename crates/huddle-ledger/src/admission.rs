@@ -130,7 +130,11 @@ impl Ledger {
     }
 
     fn assign_role(&mut self, id: AccountId, credential: &Credential) {
-        self.state.get_account_mut(id).extension.is_customer = self.genesis.admits_as_customer(credential);
+        let is_customer = self.genesis.admits_as_customer(credential);
+        if !is_customer {
+            self.record_customer_promotion(id);
+        }
+        self.state.get_account_mut(id).extension.is_customer = is_customer;
         if self.grants_host_role(id, credential) && self.state.hosts.len() < MAX_HOSTS {
             self.appoint_host(id);
         }
@@ -142,7 +146,15 @@ impl Ledger {
         ensure(self.is_host(host) || self.state.hosts.len() < MAX_HOSTS, Rejection::LimitReached)
     }
 
+    /// The state does not record a customer's `Void`, which may hide a request to dissolve the group.
+    fn record_customer_promotion(&mut self, id: AccountId) {
+        if self.genesis.is_v5() && self.is_customer(id) {
+            self.state.v5_extension.dissolve_requesters.insert(id);
+        }
+    }
+
     pub(crate) fn appoint_host(&mut self, host: AccountId) {
+        self.record_customer_promotion(host);
         self.remove_former_host(host);
         self.state.hosts.insert(host, self.state.accounts[&host].key);
     }

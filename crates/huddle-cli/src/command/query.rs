@@ -64,6 +64,12 @@ pub async fn show_status(context: &Context) -> Result<()> {
     let rows = rows.into_iter().filter(|(label, _)| !status.is_visit || !["Final entries", "Log root"].contains(label));
     let mut lines = vec![format_table(&[], rows.map(|(label, value)| [label.to_owned(), value]))];
     lines.extend(describe_wait_reason(&status));
+    lines.extend(
+        status
+            .join_refusal
+            .as_ref()
+            .map(|reason| format!("The group has refused the last join ({reason}). Ask a host for a new invite.")),
+    );
     lines.extend(status.withdrawn_request.as_ref().map(format_code).map(|command| {
         format!("A pending {command} is withdrawn, because a later store of this key may have reversed it. Run `huddle {command}` if it still applies.")
     }));

@@ -189,6 +189,7 @@ export function createNotices(group) {
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
     status.holds_only_copy && group.isOpen() ? createNotice(ONLY_COPY_NOTICE) : undefined,
     createWithdrawalNotice(group),
+    createJoinRefusalNotice(group),
     createVoteNotice(group),
     ...group.forkProofs.map((view) => createForkNotice(group, view)),
   ];
@@ -223,6 +224,16 @@ function createConditionAction(group) {
   return (
     group.isVendorStaff() && !group.replacement && createButton("Till lost? Reopen here", () => openReopenForm(group))
   );
+}
+
+/**
+ * @param {Group} group
+ * @returns {Element | undefined}
+ */
+function createJoinRefusalNotice({ status: { join_refusal: reason } }) {
+  if (!reason) return undefined;
+  const text = `${reason === "invite_used" ? "Someone else has used that invite." : "That invite is not valid here."} Ask a host for a new one.`;
+  return createNotice({ tone: "pending", icon: "warning", title: "The group did not admit you", text });
 }
 
 /**

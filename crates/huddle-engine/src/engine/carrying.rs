@@ -45,15 +45,15 @@ impl Engine {
     pub(super) fn request_carrier(&mut self) {
         // After an absence a voter cannot create events until it has caught up, but its nonces still hold.
         let is_following = self.has_ledger() && !self.catch_up.needs_checkpoint();
-        let can_order = self.get_signing_voter().is_some() && is_following && !self.watchdog.is_chain_broken;
-        if can_order || !(self.recovery.is_ready || self.can_pay_before_sync()) {
+        let can_order = self.get_signing_voter().is_some() && is_following && !self.watchdog.is_chain_broken();
+        if can_order || !(self.freshness.is_ready() || self.can_pay_before_sync()) {
             return;
         }
         let proof = self.items.find_proof(|item| self.ledger.has_effect(item));
         let mut items = Vec::from_iter(proof);
         let is_archived = self.order.own_account.is_some_and(|account| self.ledger.is_archived(account));
         // A voter that is not heard retries sooner with a short request, and so notices when it is heard again.
-        let is_unheard = self.watchdog.is_chain_broken && self.carry_schedule.get_attempt_count() >= BROADCAST_COUNT;
+        let is_unheard = self.watchdog.is_chain_broken() && self.carry_schedule.get_attempt_count() >= BROADCAST_COUNT;
         let max_bytes = if is_following && !is_unheard { MAX_ENTRY_BYTES } else { MAX_SYNCING_ENTRY_BYTES };
         let final_nonce = self.get_final_nonce();
         let pending_count = if is_archived { 0 } else { self.outbox.iter_operations(final_nonce).count() };

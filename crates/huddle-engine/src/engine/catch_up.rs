@@ -11,12 +11,12 @@ use huddle_types::{Instant, Item, PeerId, codec};
 use rand::rngs::ChaCha20Rng;
 
 use super::Engine;
-use super::attestation::RequestOrigin;
 use crate::evidence::conflicts::{
     CONFLICT_MESSAGE, check_backfilled_log, check_certified_branch, save_certificate_conflict,
 };
 use crate::handover::{Leaver, confirm_late_handover, save_leave_time};
 use crate::log_replication::LogReplication;
+use crate::membership::requests::{self, RequestOrigin};
 use crate::message::{Message, ReplicationMessage};
 use crate::missed_records::{find_fetched_missed_range, read_missed_batch};
 use crate::node_view::NodeView;
@@ -82,8 +82,8 @@ impl Engine {
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
         self.catch_up.set_avoided_voters(self.consensus.list_uncited_voters());
-        let is_block_expected =
-            self.hook.as_ref().is_some_and(|hook| hook.should_force_wait()) || self.is_behind_beacon();
+        let is_block_expected = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait())
+            || self.beacons.has_later_claim(self.now, &self.ledger);
         with_context!(self, |context| self.sync_trigger.update_lag(
             context,
             &self.gossip,
@@ -124,7 +124,7 @@ impl Engine {
                     }
                 }
                 Output::Close { log_length } => {
-                    self.set_claimed_length(log_length);
+                    self.freshness.set_claimed_length(log_length);
                     self.creator.is_rule_stale = true;
                 }
                 Output::RevivalProof(_) => self.submissions.mark_stale(),
@@ -145,7 +145,7 @@ impl Engine {
         if let huddle_catchup::Message::Request(request) = &*message
             && matches!(&request.subject, Some(Subject::Sync(state)) if state.is_probe && request.authenticator.is_some())
         {
-            self.handle_strict_probe();
+            with_context!(self, |context| self.beacons.handle_strict_probe(context, &mut self.gossip));
         }
         let is_part_of_transfer = message.is_part_of_transfer(self.link.is_broadcast());
         let message = Message::CatchUp(message);
@@ -164,7 +164,7 @@ impl Engine {
         self.keep_renewal_records(&ledger)?;
         let missed = self.ledger.log().length()..ledger.log().length();
         if self.has_ledger() && self.is_stall_staff() {
-            self.late_sales.handle_skip(missed.clone(), self.recovery.is_fresh);
+            self.late_sales.handle_skip(missed.clone(), self.freshness.is_fresh());
         }
         self.store.install_checkpoint(&ledger, certified)?;
         self.detect_unknown_entries(&ledger);
@@ -206,7 +206,7 @@ impl Engine {
     /// Returns whether this device no longer takes part in its group, and a member may lack a record or certificate that
     /// only this device holds.
     pub fn has_unconfirmed_copy(&self) -> bool {
-        let has_stopped = self.has_ended() || self.lifecycle.phase == Phase::Archived;
+        let has_stopped = self.has_ended() || self.membership.get_phase() == Phase::Archived;
         has_stopped && self.replication.has_unconfirmed_copy(&self.build_replication_context())
     }
 
@@ -214,7 +214,9 @@ impl Engine {
     /// asking already. Their replies supersede earlier confirmations.
     pub fn request_confirmations(&mut self, now: Instant) {
         self.begin_call(now);
-        if matches!(self.lifecycle.phase, Phase::Left | Phase::Dissolved) && !self.replication.is_handover_running() {
+        if matches!(self.membership.get_phase(), Phase::Left | Phase::Dissolved)
+            && !self.replication.is_handover_running()
+        {
             self.replication.request_recheck();
             self.advance_replication();
         }
@@ -228,7 +230,8 @@ impl Engine {
 
     /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.
     pub fn may_hold_last_copy(&self, now: Instant) -> bool {
-        self.has_unconfirmed_copy() || self.lifecycle.phase == Phase::Dissolved && self.replication.is_serving(now)
+        self.has_unconfirmed_copy()
+            || self.membership.get_phase() == Phase::Dissolved && self.replication.is_serving(now)
     }
 
     pub(super) fn is_restoring_log(&self) -> bool {
@@ -279,7 +282,7 @@ impl Engine {
             self.replication.record_verified_length(self.ledger.log().length());
         }
         let is_log_final = self.ledger.is_closed() && self.report.head.length == self.ledger.log().length();
-        if is_log_final && self.fault.is_none() || self.lifecycle.phase == Phase::Left {
+        if is_log_final && self.fault.is_none() || self.membership.get_phase() == Phase::Left {
             self.call_replication(LogReplication::start_handover);
         }
         if self.is_radio_on() {
@@ -292,7 +295,7 @@ impl Engine {
 
     /// Fetches discarded records again once the account has rejoined.
     fn resume_backfill(&mut self) {
-        let is_member = matches!(self.lifecycle.phase, Phase::Resuming | Phase::Voting | Phase::Following);
+        let is_member = matches!(self.membership.get_phase(), Phase::Resuming | Phase::Voting | Phase::Following);
         if is_member && self.store.are_foreign_records_discarded() {
             self.store.resume_backfill();
             self.catch_up.restart_backfill(self.now);
@@ -302,7 +305,7 @@ impl Engine {
 
     /// Returns whether the group has just closed, so that the other voters may still need this node's last events.
     pub fn is_closing(&self) -> bool {
-        self.lifecycle.phase == Phase::Dissolved && self.handover.is_closing()
+        self.membership.get_phase() == Phase::Dissolved && self.handover.is_closing()
     }
 
     /// Makes a restart continue the handover of the leave that the next commit stores.
@@ -313,11 +316,11 @@ impl Engine {
 
     /// Returns whether this member's restored store shows its account as closed, and a lost store may have reopened it.
     fn may_have_rejoined(&self) -> bool {
-        let is_state_restored = match self.lifecycle.phase {
-            Phase::Left => matches!(self.get_request_origin(), Some(RequestOrigin::Backup { .. })),
+        let is_state_restored = match self.membership.get_phase() {
+            Phase::Left => matches!(requests::get_origin(self.node()), Some(RequestOrigin::Backup { .. })),
             phase => phase == Phase::Leaving,
         };
-        is_state_restored && self.is_account_closed() && self.is_unfenced_backup() && !self.is_customer()
+        is_state_restored && self.is_account_closed() && self.node().is_unfenced_backup() && !self.is_customer()
     }
 
     /// Returns whether the group may need the vote or the last events of this node, which has asked to leave.
@@ -326,7 +329,7 @@ impl Engine {
     /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
     pub fn is_needed_leaver(&self, now: Instant) -> bool {
         let leaver = Leaver {
-            phase: self.lifecycle.phase,
+            phase: self.membership.get_phase(),
             has_storage_fault: self.has_storage_fault(),
             may_have_rejoined: self.may_have_rejoined(),
             can_group_recover: self.assess_renewal_need() != Need::Unsafe,
@@ -340,7 +343,7 @@ impl Engine {
     pub(super) fn check_handover(&mut self, phase: Phase) -> bool {
         if !self.handover.has_deadline() {
             let is_pending = phase == Phase::Left && self.replication.is_handover_due();
-            let is_serving = self.recovery.is_ready || is_pending && self.has_ledger();
+            let is_serving = self.freshness.is_ready() || is_pending && self.has_ledger();
             if is_serving && phase == Phase::Left {
                 self.call_replication(LogReplication::start_handover);
                 let served_at = self.catch_up.get_last_service_time();
@@ -352,7 +355,7 @@ impl Engine {
             }
             with_context!(self, |context| self.handover.set_deadlines(
                 context.node(),
-                self.lifecycle.phase,
+                self.membership.get_phase(),
                 phase,
                 is_serving
             ));
@@ -370,16 +373,16 @@ impl Engine {
             || self.local.is_leaving
             || self.outbox.get_request_count() > 0
             || !self.local.missed_ranges.is_empty()
-            || self.barriers.is_awaited()
+            || self.freshness.is_barrier_awaited()
             || self.catch_up.is_receiving()
             || self.replication.is_backfill_proxy(self.now)
-            || self.is_behind_beacon()
+            || self.beacons.has_later_claim(self.now, &self.ledger)
             || self.gossip.is_group_far_ahead(self.now);
         let find_contact_time =
             || self.get_roster_last_heard().max(self.gossip.get_last_summary_time()).max(self.progress.ordered_at);
         let contact_at = if is_active { None } else { find_contact_time() };
         self.dormancy.record_step(self.now, is_active, contact_at);
-        if was_dormant && !self.dormancy.is_dormant() && !self.recovery.is_fresh {
+        if was_dormant && !self.dormancy.is_dormant() && !self.freshness.is_fresh() {
             // The requests that it did not send have lengthened the intervals between retries.
             self.carry_schedule = Default::default();
             self.start_catch_up();

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    Account, AccountId, Height, Instant, Item, LogRecord, Nonce, Operation, Position, Sequence, TimestampMs, VoterId,
+    Account, AccountId, Height, Instant, Item, LogRecord, Nonce, Position, Sequence, TimestampMs, VoterId,
 };
 
 use super::hook::get_hook;
@@ -77,8 +77,10 @@ impl Engine {
             is_radio_on: self.is_radio_on(),
             voter: self.creator.voter,
             signing_voter: self.get_signing_voter(),
-            is_ready: self.recovery.is_ready,
-            is_fresh: self.recovery.is_fresh,
+            is_ready: self.freshness.is_ready(),
+            is_fresh: self.freshness.is_fresh(),
+            has_ordered_entry: self.freshness.has_ordered_entry(),
+            is_attested: self.freshness.is_attested(),
             is_current: self.is_current(),
             is_restored: self.signer.is_restored,
             is_verified: self.signer.is_verified(),
@@ -119,7 +121,7 @@ impl Engine {
             log_gaps: self.replication.get_log_gaps(),
             history_gaps: self.replication.get_history_gaps(),
             wait_reasons: self.submissions.get_wait_reasons(),
-            redone_end_nonce: self.recovery.redone_end_nonce,
+            redone_end_nonce: self.freshness.get_redone_end_nonce(),
         }
     }
 
@@ -140,8 +142,10 @@ impl Engine {
                 Effect::Failure(view) => self.commits.stage_failure(self.now, *view),
                 Effect::IrreversibleRequest => self.signer.record_purchase(),
                 Effect::OutboxStale => self.submissions.mark_stale(),
+                Effect::OutboxRetry(time) => self.set_outbox_retry(time),
+                Effect::ReportOutdated => self.report.mark_outdated(),
                 Effect::VoterIdsChanged => self.apply_roster(),
-                Effect::SaltedEntry(operation) => self.recovery.proof.record_salted_entry(operation),
+                Effect::SaltedEntry(operation) => self.freshness.record_salted_entry(operation),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
                 Effect::CreationRuleStale => self.creator.is_rule_stale = true,
                 Effect::ExposeVoter(voter) => self.consensus.expose_voter(voter),
@@ -266,10 +270,6 @@ impl Engine {
         self.planner().list_accepted_tickets()
     }
 
-    pub(super) fn is_void_pending(&self) -> bool {
-        self.planner().is_void_pending()
-    }
-
     pub(super) fn is_return_pending(&self) -> bool {
         self.planner().is_return_pending()
     }
@@ -280,14 +280,6 @@ impl Engine {
 
     pub(super) fn is_late_refund_submitted(&self, position: Position) -> bool {
         self.reader().is_late_refund_submitted(position)
-    }
-
-    pub(super) fn has_pending_leave(&self) -> bool {
-        self.planner().has_pending_leave()
-    }
-
-    pub(super) fn find_pending_membership_operation(&self) -> Option<&Operation> {
-        self.planner().find_pending_membership_operation()
     }
 
     pub(super) fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {

@@ -4,26 +4,18 @@
 mod contexts;
 
 mod admission;
-mod attestation;
-mod barrier;
-mod beacon;
 mod carrying;
 mod catch_up;
 mod creation;
 mod customer;
 mod hook;
 mod membership;
-mod monitor;
 mod ordering;
-mod pause;
 mod queries;
 mod recovery;
-mod replacement_ping;
-mod signing;
 mod stall;
 mod start;
 mod submissions;
-mod watchdog;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -40,9 +32,9 @@ use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
 use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
-pub use self::barrier::Barrier;
 pub use self::hook::{Hook, HookContext};
 use crate::arrivals::Arrivals;
+use crate::beacons::Beacons;
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
@@ -51,10 +43,13 @@ use crate::commit_pipeline::{CommitPipeline, DurableState};
 use crate::dormancy::Dormancy;
 use crate::event_intake::EventIntake;
 use crate::evidence::Evidence;
+use crate::freshness::{Freshness, Pause, PauseDetector};
 use crate::handover::Handover;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
+use crate::membership::Membership;
 use crate::message::Message;
+use crate::monitor::{Monitor, ReplacementMonitor, Watchdog};
 use crate::order_state::OrderState;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
@@ -111,35 +106,33 @@ pub struct Engine {
     till: Till,
     pending_pool: PendingPool,
     progress: Progress,
-    barriers: barrier::Barriers,
     chain_wait: ChainWait,
     /// The log's length when this node last requested a checkpoint.
     requested_checkpoint_length: u64,
     arrivals: Arrivals,
     commits: CommitPipeline,
     sync_trigger: SyncTrigger,
-    beacons: beacon::Beacons,
-    /// When the engine last ran, if a pause since then would make the ledger stale.
-    heartbeat_at: Option<Instant>,
+    beacons: Beacons,
+    pauses: PauseDetector,
     handover: Handover,
     creator: creation::Creator,
     dormancy: Dormancy,
     evidence: Evidence,
     stall_listing: StallListing,
     ticket_blocks: TicketBlocks,
-    lifecycle: membership::Lifecycle,
-    monitor: monitor::Monitor,
+    membership: Membership,
+    monitor: Monitor,
     order: OrderState,
     intake: EventIntake,
     purchases: PurchaseClock,
     clock_correction: ClockCorrection,
     submissions: Submissions,
-    recovery: recovery::Recovery,
+    freshness: Freshness,
     returns: TicketReturns,
     renewal: VoterRenewal,
-    replacement_ping: replacement_ping::ReplacementPing,
+    replacement: ReplacementMonitor,
     report: Report,
-    watchdog: watchdog::Watchdog,
+    watchdog: Watchdog,
 
     fault: Option<Fault>,
     /// Whether this run has heard no member and has had nothing to order.
@@ -240,7 +233,7 @@ impl Engine {
     /// Records that the device was suspended since the last call, so that the group may have ordered without this node.
     pub fn handle_suspend(&mut self, now: Instant) {
         self.begin_call(now);
-        self.handle_absence();
+        self.handle_pause(Pause::Long);
     }
 
     fn begin_call(&mut self, now: Instant) {
@@ -250,8 +243,8 @@ impl Engine {
 
     /// Returns whether the engine sends and receives. A [`Notification::StatusChanged`] follows each change.
     pub fn is_radio_on(&self) -> bool {
-        match self.lifecycle.phase {
-            Phase::Left => self.lifecycle.refresh_deadline.is_some() || self.replication.is_handover_running(),
+        match self.membership.get_phase() {
+            Phase::Left => self.membership.is_refreshing() || self.replication.is_handover_running(),
             phase => !matches!(phase, Phase::Asleep | Phase::Expelled | Phase::Halted | Phase::Archived),
         }
     }
@@ -285,8 +278,9 @@ impl Engine {
         }
         self.advance_replication();
         self.refund_late_sale();
-        self.report_barriers();
-        self.record_heartbeat();
+        with_context!(self, |context| self.freshness.report_barriers(context));
+        let next_heartbeat = self.pauses.record_heartbeat(self.now, self.is_radio_on() && !self.ledger.is_closed());
+        self.set_deadline(next_heartbeat);
     }
 
     fn run_steps(&mut self) -> StoreResult<()> {
@@ -312,7 +306,6 @@ impl Engine {
         self.update_dormancy();
         self.run_catch_up()?;
         self.update_readiness();
-        self.watch_own_events();
         if !self.commits.is_running() {
             self.run_signing_steps()?;
             self.update_sale_results();
@@ -335,11 +328,9 @@ impl Engine {
         if !self.ledger.is_closed() {
             self.exchange_evidence();
             self.release_backup_items();
-            self.monitor_successor();
+            self.ping_voters();
         }
-        let earlier_barrier = self.barriers.last_passed;
-        self.update_freshness();
-        if self.barriers.last_passed > earlier_barrier {
+        if self.update_freshness() {
             // A request that awaited the barrier gets its failure in the same commit as the entries after the barrier.
             self.update_outbox()?;
         }
@@ -361,8 +352,7 @@ impl Engine {
             self.request_carrier();
         }
         self.send_announcement();
-        self.send_attestation_query();
-        self.send_due_beacon();
+        self.send_presence_messages();
         self.exchange_pending_entries();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
@@ -459,7 +449,7 @@ impl Engine {
             self.schedule_sync_retry();
         }
         self.commits.record_error(error);
-        self.recovery.is_ready = false;
+        self.freshness.set_ready(false);
         self.halt(STORAGE_FAULT_CODE, error.to_string());
         self.update_phase();
     }
@@ -484,7 +474,7 @@ impl Engine {
     }
 
     fn handle_message(&mut self, sender: Sender, payload: &[u8]) -> StoreResult<()> {
-        self.record_heard_member(sender);
+        self.monitor.record_heard_member(self.now, sender.member);
         let is_flooder = self.link.get_flooders().contains(&sender.peer);
         let message = codec::decode(payload);
         if matches!(message, Ok(Message::Carry(_) | Message::Ping(_) | Message::ClockQuery(_))) {
@@ -508,10 +498,7 @@ impl Engine {
                 *announcement,
                 self.link.is_broadcast()
             )),
-            Ok(Message::Ping(voter)) => {
-                self.handle_ping(sender, voter);
-                self.relay_ping(sender, voter);
-            }
+            Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::ClockQuery(query)) => {
                 with_context!(self, |context| handle_clock_query(context, sender, &query, self.link.is_broadcast()))
             }
@@ -527,17 +514,29 @@ impl Engine {
                 sender,
                 &signature
             )),
-            Ok(Message::Beacon(beacon)) => self.handle_beacon(beacon),
+            Ok(Message::Beacon(beacon)) => {
+                with_context!(self, |context| self.beacons.handle_beacon(context, &self.gossip, beacon))
+            }
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
-                self.handle_attestation_query(sender, salt, &replied_voters)
+                with_context!(self, |context| self.freshness.get_attestation().handle_query(
+                    context,
+                    sender,
+                    salt,
+                    &replied_voters
+                ))
             }
             Ok(Message::Attestation { key, log_length, signature }) => {
-                self.handle_attestation(key, log_length, &signature)
+                with_context!(self, |context| self.freshness.get_attestation().handle_reply(
+                    context.node(),
+                    key,
+                    log_length,
+                    &signature
+                ))
             }
             Ok(Message::Pending(message)) => {
                 with_context!(self, |context| self.pending_pool.receive_message(context, message))
             }
-            Ok(Message::Pong) => self.handle_pong(sender),
+            Ok(Message::Pong) => with_context!(self, |context| self.replacement.handle_pong(context, sender)),
             Err(_) => self.increment_counter("malformed_messages"),
         }
         Ok(())
@@ -547,7 +546,7 @@ impl Engine {
     fn should_serve_request(&self, request: &Request) -> bool {
         let is_level = matches!(&request.subject, Some(Subject::Sync(SyncState { summary: Some(summary), .. }))
             if summary.height >= self.ledger.height());
-        !(is_level && self.signer.is_restored && !self.recovery.is_fresh && self.has_lost_voter_id())
+        !(is_level && self.signer.is_restored && !self.freshness.is_fresh() && self.has_lost_voter_id())
             && self.hook.as_ref().is_none_or(|hook| hook.should_serve_requests())
     }
 

@@ -10,6 +10,8 @@ use huddle_types::{
 
 use super::Engine;
 use crate::evidence::conflicts::read_conflict_proof;
+use crate::membership::requests;
+use crate::monitor::compute_quorum_shortfall;
 use crate::node_view::NodeView;
 use crate::outbox::ClientRequest;
 use crate::reader::diagnostics::{collect_metrics, list_recent_events};
@@ -35,7 +37,7 @@ impl Engine {
 
     /// Returns what this node is doing. Cheaper than [`get_status`](Self::get_status).
     pub fn get_phase(&self) -> Phase {
-        match self.lifecycle.phase {
+        match self.membership.get_phase() {
             Phase::Left if self.is_cancelled_join() => Phase::JoinWithdrawn,
             phase => phase,
         }
@@ -44,7 +46,11 @@ impl Engine {
     /// Returns a summary of this node and its group.
     pub fn get_status(&self, now: Instant) -> Status {
         let roster = &self.report.roster;
-        let missing_voters = if self.is_archive() { Vec::new() } else { self.list_unavailable_voters(now) };
+        let missing_voters = if self.is_archive() {
+            Vec::new()
+        } else {
+            self.get_attendance(now).list_unavailable_voters(|voter| self.needs_event(voter, false))
+        };
         let build_label = |voter: &Voter| {
             let name = self.ledger.get_account(voter.account).map(|account| account.name.to_string());
             AccountLabel { id: voter.account.0, key: Some(voter.key), name: name.unwrap_or_default() }
@@ -59,7 +65,7 @@ impl Engine {
             is_customer: self.is_customer(),
             is_visit: false,
             fault: self.fault.clone(),
-            is_current: self.is_current() && !self.is_refresh_unattested(),
+            is_current: self.is_current() && !self.membership.is_refresh_unattested(self.node()),
             epoch: roster.epoch.into(),
             voters: roster.voters.iter().map(|voter| voter.key).collect(),
             height: self.report.height,
@@ -72,13 +78,14 @@ impl Engine {
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
-            needed_voter_count: self.compute_quorum_shortfall(&missing_voters) as u32,
+            needed_voter_count: compute_quorum_shortfall(roster, &missing_voters) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
             store_notice: self
                 .build_store_notice()
-                .filter(|_| !matches!(self.lifecycle.phase, Phase::Left | Phase::Archived)),
+                .filter(|_| !matches!(self.membership.get_phase(), Phase::Left | Phase::Archived)),
             is_offline: false,
-            withdrawn_request: self.find_withdrawn_request(),
+            withdrawn_request: requests::find_withdrawn_request(self.node()),
+            join_refusal: requests::find_join_refusal(self.node()),
             pending_count: (self.outbox.get_request_count() + self.reader().iter_unreported_results().count()) as u32,
         }
     }
@@ -116,7 +123,8 @@ impl Engine {
 
     /// Returns this account's final and spendable balance.
     pub fn get_balance(&self) -> Balance {
-        let is_refreshing = self.lifecycle.phase == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
+        let is_refreshing =
+            self.membership.get_phase() == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
         self.reader().get_balance(self.is_cancelled_join(), is_refreshing)
     }
 

@@ -11,9 +11,11 @@ use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
 use super::{Engine, STORAGE_FAULT_CODE};
+use crate::beacons::Beacons;
 use crate::clock::WallClock;
 use crate::late_sales::LateSales;
 use crate::log_replication::LogReplication;
+use crate::monitor::Monitor;
 use crate::outbox::Outbox;
 use crate::pending_pool::PendingPool;
 use crate::presence::Progress;
@@ -216,8 +218,8 @@ impl Engine {
         self.ticket_store = previous.ticket_store;
         self.submissions.take_failure_store(previous.submissions);
         self.hook = previous.hook;
-        self.lifecycle.sleep_deadline = previous.lifecycle.sleep_deadline;
-        self.barriers = previous.barriers.discard_proofs();
+        self.membership.adopt_sleep_request(&previous.membership);
+        self.freshness.adopt_barriers(previous.freshness);
         self.submissions.mark_stale();
         self.has_input = true;
         Ok(())
@@ -267,13 +269,12 @@ impl Engine {
             items: Default::default(),
             carry_schedule: Default::default(),
             signer: signer.unwrap_or_else(|| Signer::new(0, local.min_voter_id)),
-            barriers: Default::default(),
             chain_wait: Default::default(),
             requested_checkpoint_length: 0,
             commits: Default::default(),
             sync_trigger: Default::default(),
-            beacons: Default::default(),
-            heartbeat_at: None,
+            beacons: Beacons::new(link.is_broadcast()),
+            pauses: Default::default(),
             handover: Default::default(),
             intake: Default::default(),
             creator: Default::default(),
@@ -285,12 +286,12 @@ impl Engine {
             till: Till::new(&local.group_key, medium),
             pending_pool: PendingPool::load(&store)?,
             dormancy: Default::default(),
-            lifecycle: Default::default(),
-            monitor: Default::default(),
+            membership: Default::default(),
+            monitor: Monitor::new(link.is_broadcast()),
             order: Default::default(),
-            recovery: Default::default(),
+            freshness: Default::default(),
             renewal: Default::default(),
-            replacement_ping: Default::default(),
+            replacement: Default::default(),
             watchdog: Default::default(),
             fault: None,
             is_idle_since_start: true,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use huddle_ledger::{Ledger, PrepareError};
 use huddle_link::MemberId;
 use huddle_store::Result as StoreResult;
-use huddle_types::{
-    Admission, DoubleDrawProof, Instant, Item, LogRecord, Position, PublicKey, Rejection, TicketRevocation,
-};
+use huddle_types::{DoubleDrawProof, Instant, Item, LogRecord, Position, PublicKey, Rejection, TicketRevocation};
 
 use super::Engine;
 use crate::clock::WallClock;
 use crate::clock_correction::has_deadlines;
+use crate::freshness::check_event_ordered;
+use crate::membership::requests::drop_superseded_request;
 use crate::message::ClockReply;
 use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
 use crate::pending_pool::exchange::ExchangeInputs;
@@ -94,7 +94,7 @@ impl Engine {
             if !self.planner().may_lack_results() {
                 return Err(error);
             }
-            if self.lifecycle.phase == Phase::Left {
+            if self.membership.get_phase() == Phase::Left {
                 self.wake(self.now)?;
             }
             return Err(Error::NotCaughtUp);
@@ -111,18 +111,13 @@ impl Engine {
         Ok(())
     }
 
-    /// Returns whether the account is closed, and no lost store has reopened it or still can.
-    pub(super) fn is_closure_confirmed(&self) -> bool {
-        self.is_account_closed() && !self.is_unfenced_backup()
-    }
-
     /// Brings the outbox in line with the ledger: adds the membership entries that are due, and assigns nonces.
     pub(super) fn update_outbox(&mut self) -> StoreResult<()> {
         if self.commits.is_running() {
             return Ok(());
         }
         let is_retry_due = self.check_timer(self.submissions.get_retry_time());
-        let can_sign = self.recovery.is_ready || self.can_pay_before_sync();
+        let can_sign = self.freshness.is_ready() || self.can_pay_before_sync();
         let Some(earlier_prerequisites) = can_sign.then(|| self.submissions.start_update(is_retry_due)).flatten()
         else {
             return Ok(());
@@ -137,17 +132,17 @@ impl Engine {
         if self.ledger.is_dissolved() {
             self.edit_outbox(|editor| editor.fail_unexecuted_submissions(Rejection::Dissolved))?;
         } else if let Some(account) = archived_account {
-            if self.is_closure_confirmed() {
+            if self.node().is_closure_confirmed() {
                 self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
             } else if self.find_own_account_state().is_some() && !self.is_account_closed() && !self.is_idle_customer() {
                 self.request_revival(account)?;
             }
-        } else if self.queue_join() && (!self.is_account_closed() || self.is_closure_confirmed()) {
+        } else if self.queue_join() && (!self.is_account_closed() || self.node().is_closure_confirmed()) {
             if self.is_account_closed() {
                 self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
             }
             self.queue_resume();
-            if self.recovery.is_fresh && self.creator.voter.is_none() {
+            if self.freshness.is_fresh() && self.creator.voter.is_none() {
                 self.queue_barrier();
             }
             self.edit_outbox(|editor| editor.void_unknown_draws());
@@ -161,7 +156,7 @@ impl Engine {
             self.edit_outbox(|editor| editor.void_withdrawn_requests(has_new_entry));
             self.queue_departure();
         }
-        if archived_account.is_none() && self.is_account_closed() && self.is_unfenced_backup() {
+        if archived_account.is_none() && self.is_account_closed() && self.node().is_unfenced_backup() {
             self.queue_barrier();
         }
         self.creator.is_rule_stale |= *self.submissions.get_prerequisites() != earlier_prerequisites;
@@ -220,7 +215,7 @@ impl Engine {
             let is_unclaimed = client.is_none();
             resolved = self.edit_outbox(|editor| editor.resolve_entry(client, position, entry))?;
             if is_unclaimed {
-                self.drop_superseded_request(entry)?;
+                with_context!(self, |context| drop_superseded_request(context, &self.outbox, entry))?;
             }
         }
         self.submissions.mark_stale();
@@ -249,14 +244,6 @@ impl Engine {
     pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
         self.ticket_store = Some(ticket_store);
         self.return_ticket_value();
-    }
-
-    /// Continues a join, whose ticket the group refuses for good, with another ticket. Returns false if it refuses all.
-    pub(super) fn replace_join_ticket(&mut self) -> bool {
-        let admissions = (self.list_accepted_tickets().iter().filter(|held| !held.is_blocked))
-            .map(|held| Admission::from_ticket(self.ledger.group(), &self.key, &held.bearer))
-            .collect();
-        self.replace_join_admission(admissions)
     }
 
     /// Gives the tickets back what never left the device, and what the ledger shows to be unspent.
@@ -288,7 +275,7 @@ impl Engine {
         self.begin_call(now);
         self.check_can_submit()?;
         self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
-        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
         self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));
         Ok(false)
     }
@@ -299,7 +286,7 @@ impl Engine {
         self.begin_call(now);
         self.check_can_submit()?;
         self.ledger.check_double_draw_proof(proof).map_err(PrepareError::from)?;
-        self.recovery.is_ready.then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
         self.submit_item(Item::BlockTicket(Box::new(proof.clone())));
         Ok(())
     }
@@ -393,7 +380,7 @@ impl Engine {
             next_event
         ));
         if let Some(barrier) = barrier {
-            self.check_barrier(barrier);
+            with_context!(self, |context| check_event_ordered(context, &self.order, &self.consensus, barrier));
         }
     }
 

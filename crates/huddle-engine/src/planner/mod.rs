@@ -285,12 +285,7 @@ impl<'a> Planner<'a> {
     }
 
     pub fn has_pending_leave(&self) -> bool {
-        self.find_pending_membership_operation() == Some(&Operation::Leave)
-    }
-
-    /// Returns the last membership operation that is not executed yet.
-    pub fn find_pending_membership_operation(&self) -> Option<&'a Operation> {
-        self.outbox.iter_operations(self.node.get_final_nonce()).rfind(|operation| is_membership_operation(operation))
+        crate::membership::has_pending_leave(self.node, self.outbox)
     }
 
     /// Returns whether this customer signs and sends a payment while it fetches the ledger, because the stall has
@@ -315,8 +310,4 @@ impl<'a> Planner<'a> {
             && self.node.is_customer()
             && (!self.node.has_ledger() || self.node.status.is_verified)
     }
-}
-
-fn is_membership_operation(operation: &Operation) -> bool {
-    matches!(operation, Operation::Join(_) | Operation::Resume { .. } | Operation::Suspend | Operation::Leave)
 }

@@ -152,6 +152,10 @@ pub struct Status {
     /// The node has withdrawn it, because a later store may have completed and reversed it. The next join or leave clears it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawn_request: Option<MembershipRequest>,
+    /// Why the group has refused the last join of an account that it knows, as an error code such as `invite_used`. The
+    /// account stays closed, or a customer's. The next join or leave clears it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub join_refusal: Option<String>,
     /// Present if the group continues another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub continuation: Option<crate::ContinuationView>,

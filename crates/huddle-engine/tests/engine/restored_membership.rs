@@ -85,6 +85,10 @@ impl Scenario {
 
     fn request_join(&mut self) {
         let invite = self.network.devices[0].engine.create_invite(self.network.now).unwrap();
+        self.request_join_with(invite);
+    }
+
+    fn request_join_with(&mut self, invite: Invite) {
         let (group, key) = (invite.genesis.compute_group_id(), derive_key(MEMBER).get_public_key());
         let admission = Admission::from_invite(&group, &key, &invite.secret.unwrap());
         self.network.devices[MEMBER].engine.rejoin(self.network.now, "", admission).unwrap();
@@ -293,6 +297,26 @@ fn member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply()
         // The lost store's `Join` applies only if the group orders it before the new store's `Barrier`.
         scenario.assert_outcome(!is_isolated);
     }
+}
+
+/// Bug 1300. Only a join that gives a role needs an unused invite.
+#[test]
+fn former_host_reads_why_its_rejoin_with_a_used_invite_is_refused() {
+    let get_refusal =
+        |scenario: &Scenario| scenario.network.devices[MEMBER].engine.get_status(scenario.network.now).join_refusal;
+    let mut scenario = Scenario::with_member();
+    let appointment = Request::AppointHost { account: derive_key(MEMBER).get_public_key() };
+    scenario.network.devices[0].engine.submit(scenario.network.now, "host".parse().unwrap(), appointment).unwrap();
+    scenario.run_for(Duration::from_secs(2));
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.request_join_with(scenario.used_invite.clone());
+    scenario.assert_outcome(false);
+    scenario.network.replace_device(MEMBER, scenario.network.devices[MEMBER].disk.create_copy());
+    assert_eq!(get_refusal(&scenario).as_deref(), Some("invite_used"));
+    scenario.request_join();
+    scenario.assert_outcome(true);
+    assert_eq!(get_refusal(&scenario), None);
 }
 
 #[test]

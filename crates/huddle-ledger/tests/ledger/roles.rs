@@ -53,6 +53,23 @@ fn former_staff_with_a_ticket_is_a_customer_whose_earlier_invites_stay_valid() {
     assert_every_snapshot_resumes(&group);
 }
 
+/// The rest of bug 1140.
+#[test]
+fn customer_that_becomes_a_host_may_have_voided_a_request_to_dissolve() {
+    for is_appointed in [true, false] {
+        let mut group = open_stall(GroupVersion::V5, 2);
+        assert_eq!(group.join_by_ticket(&issue_ticket(BOB)), Ok(BOB));
+        let reason = Rejection::NotHost;
+        assert_eq!(group.submit_operation(BOB, Operation::Void { reason }), Err(reason));
+        assert!(!group.ledger.may_have_dissolve_request(BOB));
+        match is_appointed {
+            true => group.submit_operation(FOUNDER, Operation::AppointHost(BOB)).unwrap(),
+            false => submit_join(&mut group, BOB, Some(100)).unwrap(),
+        }
+        assert_eq!([BOB, ALICE].map(|id| group.ledger.may_have_dissolve_request(id)), [true, false]);
+    }
+}
+
 #[test]
 fn a_customer_becomes_staff_only_by_an_invite_that_nobody_else_has_used() {
     let mut group = open_stall(GroupVersion::V5, 2);

@@ -148,6 +148,7 @@ impl VisitReader<'_> {
             store_notice: None,
             is_offline: false,
             withdrawn_request: None,
+            join_refusal: None,
             pending_count,
         }
     }

@@ -1,13 +1,10 @@
-//! The proof that a node's ledger is current.
-//!
-//! Whatever is final anywhere precedes, in the order, everything that is signed later. So the proof is complete once the
-//! node has ordered an event or a salted entry that it signed after the proof started.
+//! What a node has signed since a proof of freshness started.
 
 use huddle_types::{EventId, Operation};
 
-/// What this node has signed since the proof started. The default is a proof that has just started.
+/// The default is a proof that has just started.
 #[derive(Default)]
-pub(crate) struct FreshnessProof {
+pub(super) struct FreshnessProof {
     first_event: Option<EventId>,
     last_entry: Option<Operation>,
     /// A `Barrier` that precedes `last_entry`, and so is ordered sooner.
