@@ -52,6 +52,14 @@ pub struct StallPayment {
     pub is_further_order: bool,
 }
 
+/// A block list, or a part of one that fits the limit on a request.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BlockListPart {
+    /// A file as `huddle issuer block-list` writes it, in hexadecimal.
+    pub content: String,
+}
+
 /// The issuer's order to refuse a ticket.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -155,6 +163,11 @@ impl Client {
     /// Returns the evidence for the value that came back to the device's tickets.
     pub async fn list_ticket_evidence(&self, query: EvidenceQuery) -> Result<Vec<TicketEvidence>> {
         fetch_json(self.build_request(Method::GET, "/v1/ticket-evidence").query(&query)).await
+    }
+
+    /// Adds `part` to the ticket blocks that the device stores as staff.
+    pub async fn store_block_list(&self, part: &BlockListPart) -> Result<()> {
+        send_request(self.build_request(Method::POST, "/v1/block-list").json(part)).await.map(drop)
     }
 
     /// Joins a stall if necessary, and submits a payment to its founder.

@@ -73,26 +73,37 @@ impl TicketBlocks {
         }
     }
 
-    /// Returns a queued block that must execute before the carried `item`, and that `payload` lacks.
+    /// Returns a queued or listed block that must execute before the carried `item`, and that `payload` lacks.
     ///
     /// A draw follows its ticket's block. A sole voter orders all its blocks before an invited member's `Join`, because
     /// that member may become a carrier, and may not hold them.
-    pub fn find_required_block(&self, node: NodeView, item: &Item, payload: &Payload) -> Option<Item> {
-        let queue = Some(&self.queue).filter(|queue| !queue.is_empty())?;
+    pub fn find_required_block(
+        &self,
+        node: NodeView,
+        ticket_store: Option<&dyn TicketStore>,
+        item: &Item,
+        payload: &Payload,
+    ) -> Option<Item> {
+        let issuer = &node.ledger.genesis().issuer;
+        let ticket_store = ticket_store.filter(|store| store.has_block_list(issuer));
+        if self.queue.is_empty() && ticket_store.is_none() {
+            return None;
+        }
         let sale_draws = if let Item::Sale(request) = item { &request.terms.draws[..] } else { &[] };
         let operations = node.ledger.expand_entries(item).map(|signed| signed.entries.operations).unwrap_or_default();
-        let is_sole_voter = node.ledger.roster().voters.len() == 1;
-        let is_required = |key: &PublicKey| {
-            sale_draws.iter().any(|draw| draw.source == PaymentSource::Ticket(*key))
-                || operations.iter().any(|operation| match operation {
-                    Operation::Join(join) => {
-                        is_sole_voter && matches!(join.admission.credential, Credential::Invite(_))
-                    }
-                    _ => operation.get_draws().iter().any(|draw| draw.ticket.key == *key),
-                })
-        };
-        let mut blocks = queue.iter().filter(|(key, _)| is_required(key)).map(|(_, block)| block);
-        blocks.find(|block| !payload.items.contains(block) && node.ledger.has_effect(block)).cloned()
+        let mut keys = Vec::from_iter(operations.iter().flat_map(Operation::get_draws).map(|draw| draw.ticket.key));
+        for draw in sale_draws {
+            keys.extend(if let PaymentSource::Ticket(key) = draw.source { Some(key) } else { None });
+        }
+        let is_invited_join = |operation: &Operation| matches!(operation, Operation::Join(join) if matches!(join.admission.credential, Credential::Invite(_)));
+        let needs_all = node.ledger.roster().voters.len() == 1 && operations.iter().any(is_invited_join);
+        let queued =
+            self.queue.iter().filter(|(key, _)| needs_all || keys.contains(key)).map(|(_, block)| block.clone());
+        let listed = keys
+            .iter()
+            .flat_map(|key| ticket_store.into_iter().flat_map(|store| store.list_listed_blocks(issuer, key)));
+        (queued.chain(listed.map(|revocation| Item::RevokeTicket(Box::new(revocation)))))
+            .find(|block| !payload.items.contains(block) && node.ledger.has_effect(block))
     }
 
     pub fn has_unordered_block(&self, node: NodeView) -> bool {

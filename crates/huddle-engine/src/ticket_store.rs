@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use huddle_types::{Account, Amount, BearerTicket, GroupId, SignedRange, TicketRevocation};
+use huddle_types::{Account, Amount, BearerTicket, GroupId, PublicKey, SignedRange, TicketRevocation};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -195,6 +195,16 @@ pub trait TicketStore: Send + Sync {
 
     /// Syncs `statement`, the proof file which shows that `group` gave ticket value back. It replaces the group's last.
     fn save_evidence(&self, group: &GroupId, statement: &str) -> Result<()>;
+
+    /// Returns whether the device holds a segment of the block list of `issuer`.
+    fn has_block_list(&self, _issuer: &PublicKey) -> bool {
+        false
+    }
+
+    /// Returns the entries of that list that may revoke the ticket with `key`. The caller verifies them.
+    fn list_listed_blocks(&self, _issuer: &PublicKey, _key: &PublicKey) -> Vec<TicketRevocation> {
+        Vec::new()
+    }
 
     /// Returns whether another device has held this device's key, and so may have paid a stall as a customer without an account.
     fn is_key_imported(&self) -> bool {

@@ -94,6 +94,17 @@ impl HuddleNode {
         self.0.revoke_ticket(&stall.0, &parse_argument("order", order)?).map_err(convert_error)
     }
 
+    /// Stores the `content` of a file from `huddle issuer block-list`, as staff of a stall of that issuer.
+    pub fn store_block_list(&self, content: Vec<u8>) -> Result<()> {
+        let invalid_error = huddle_engine::Error::InvalidArgument {
+            parameter: "content",
+            reason: "it is not a whole block list".to_owned(),
+        };
+        self.0
+            .store_block_list(&huddle_types::BlockList::decode_file(&content).ok_or(invalid_error)?)
+            .map_err(convert_error)
+    }
+
     /// Lists the vendor's other stalls of whose staff this device is or was. Settlement expects a statement of each.
     pub fn list_known_stalls(&self, stall: &HuddleGroup) -> Result<Vec<GroupId>> {
         self.0.list_known_stalls(&stall.0).map_err(convert_error)

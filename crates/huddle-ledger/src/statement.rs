@@ -288,6 +288,11 @@ impl VerifiedStatement {
         self.verified_sales.list_proven_ids()
     }
 
+    /// Frees the sales index and the requests, once [`crate::SaleBook::add_accounts`] has restated them as accounts.
+    pub fn discard_sales(&mut self) {
+        (self.source.sales, self.verified_sales) = Default::default();
+    }
+
     /// Returns the time of the last complete block, or of genesis.
     pub fn get_time_ms(&self) -> TimestampMs {
         self.state.ordering.block_time_ms.max(self.genesis().created_ms)

@@ -1,5 +1,6 @@
 //! One device's groups, and the inputs that drive them.
 
+mod collection;
 mod stalls;
 mod stores;
 
@@ -57,6 +58,8 @@ pub struct Device {
     /// `None` while the maintenance runs.
     next_maintenance: Mutex<Option<Instant>>,
     maintenance_worker: Box<dyn Worker>,
+    /// `None` until a collector is heard.
+    collection_server: Mutex<Option<huddle_collector::Server>>,
 }
 
 impl Device {
@@ -111,6 +114,7 @@ impl Device {
             context,
             quota_bytes: config.quota_bytes,
             is_open: Mutex::new(true),
+            collection_server: Mutex::default(),
             stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
             next_maintenance: Mutex::new(Some(Instant::default())),
@@ -136,6 +140,7 @@ impl Device {
         // An engine measures the airtime that other groups use from their frames.
         self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
         self.failover.advance_watches(self, frames);
+        self.handle_collection_frames(frames);
         for group_id in self.context.customer.handle_frames(&self.context, frames) {
             // Former staff have a store of a stall that they pay as customers.
             self.groups.read().get(&group_id).into_iter().for_each(Group::notify_watchers);

@@ -183,7 +183,7 @@ pub(crate) fn check_existence(path: &Path) -> Result<bool> {
 }
 
 /// Creates `path` and its missing ancestors for their owner only, and syncs the parent of each.
-fn create_directory_durably(path: &Path) -> Result<()> {
+pub(crate) fn create_directory_durably(path: &Path) -> Result<()> {
     let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
     let new_count = path.ancestors().take_while(is_missing).count();
     DirBuilder::new().recursive(true).mode(0o700).create(path).with_path(path)?;

@@ -11,6 +11,7 @@
 #![doc = include_str!("../examples/pay.rs")]
 //! ```
 
+mod block_store;
 mod clock;
 mod context;
 mod customer;

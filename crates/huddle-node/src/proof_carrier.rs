@@ -58,10 +58,10 @@ impl ProofCarrier {
         Ok(())
     }
 
-    /// Stores the verified `revocation` from the issuer of one of this device's stalls.
-    pub fn save_revocation(&mut self, revocation: TicketRevocation, store: &DeviceStore) -> Result<()> {
-        self.stall_issuers.insert(revocation.issuer);
-        self.add_revocations([revocation]);
+    /// Stores the verified `revocations` from the issuer of one of this device's stalls.
+    pub fn save_revocations(&mut self, revocations: &[TicketRevocation], store: &DeviceStore) -> Result<()> {
+        self.stall_issuers.extend(revocations.iter().map(|revocation| revocation.issuer));
+        self.add_revocations(revocations.iter().cloned());
         self.save_blocks(store)
     }
 

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use huddle_engine::{Error as EngineError, HeldTicket, TicketStore};
-use huddle_types::{BearerTicket, DirectVerifier, GroupId, Hash, TicketRevocation, codec};
+use huddle_types::{BearerTicket, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::block_store::BlockStore;
 use crate::device_store::{DeviceStore, Row, Tables, TicketRecord};
 use crate::directory::{read_if_present, write_private_file};
 use crate::error::{PathContext, Result};
@@ -28,6 +29,7 @@ type Secret = (BearerTicket, Option<TicketRevocation>);
 pub(crate) struct TicketFile {
     path: PathBuf,
     store: Arc<DeviceStore>,
+    pub blocks: BlockStore,
     /// The error says why the tickets are unavailable.
     state: Mutex<Result<State, String>>,
 }
@@ -82,7 +84,8 @@ fn block_replaced_tickets(tickets: &mut [HeldTicket]) {
 impl TicketFile {
     /// Tickets that cannot be loaded are unavailable, and their files stay as they are. The device's groups still run.
     pub fn open(store: Arc<DeviceStore>, state_directory: &Path, data_directory: &Path) -> Self {
-        let file = Self { path: data_directory.join(FILE_NAME), store, state: Mutex::new(Err(String::new())) };
+        let (path, blocks) = (data_directory.join(FILE_NAME), BlockStore::open(data_directory));
+        let file = Self { path, store, blocks, state: Mutex::new(Err(String::new())) };
         *file.state.lock() = (file.store.check_primary())
             .and_then(|()| file.load_state(state_directory).map_err(|error| error.to_string()))
             .inspect_err(|error| tracing::warn!(%error, "the tickets are unavailable"));
@@ -207,6 +210,14 @@ impl TicketStore for TicketFile {
             return Ok(());
         }
         self.commit_tickets(state, updated, &[]).map_err(|error| EngineError::Storage(error.to_string()))
+    }
+
+    fn has_block_list(&self, issuer: &PublicKey) -> bool {
+        self.blocks.has_issuer(issuer)
+    }
+
+    fn list_listed_blocks(&self, issuer: &PublicKey, key: &PublicKey) -> Vec<TicketRevocation> {
+        self.blocks.list_candidates(issuer, key)
     }
 
     fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {

@@ -23,15 +23,18 @@ struct Ceiling {
 struct Closing {
     /// Of the keys of all accounts, including the archived ones that the file omits.
     fingerprints: BTreeSet<Fingerprint>,
-    /// By account key and then ticket key.
-    net_drawn: BTreeMap<PublicKey, BTreeMap<PublicKey, i128>>,
+    /// The keys of the accounts that the file includes.
+    account_keys: BTreeSet<PublicKey>,
+    /// By account key and ticket key.
+    net_drawn: BTreeMap<(PublicKey, PublicKey), i128>,
 }
 
 impl Closing {
-    fn find_ceiling(&self, (group, account_key, ticket_key): &Holding) -> Option<Ceiling> {
-        let net_drawn = match self.net_drawn.get(account_key) {
-            Some(tickets) => tickets.get(ticket_key).copied().unwrap_or(0),
-            None if self.fingerprints.contains(&Fingerprint::compute(group, &account_key.0)) => return None,
+    fn find_ceiling(&self, &(group, account_key, ticket_key): &Holding) -> Option<Ceiling> {
+        let net_drawn = match self.net_drawn.get(&(account_key, ticket_key)) {
+            Some(&net_drawn) => net_drawn,
+            None if self.account_keys.contains(&account_key) => 0,
+            None if self.fingerprints.contains(&Fingerprint::compute(&group, &account_key.0)) => return None,
             None => 0,
         };
         Some(Ceiling { end: Amount::MAX, net_drawn })
@@ -55,14 +58,15 @@ impl Ceilings {
         let group = *statement.group();
         let accounts = statement.list_accounts().into_iter().filter(|each| holder.is_none_or(|key| key == each.key));
         if statement.is_closed() {
-            let list_draws =
-                |account: &Account| iter_ticket_keys(account).map(|key| (key, account.get_net_drawn(&key))).collect();
-            let net_drawn = accounts.map(|account| (account.key, list_draws(account))).collect();
+            let account_keys = accounts.clone().map(|account| account.key).collect();
+            let draws =
+                accounts.flat_map(|each| iter_ticket_keys(each).map(|key| ((each.key, key), each.get_net_drawn(&key))));
+            let net_drawn = draws.collect();
             let mut fingerprints = statement.list_key_fingerprints();
             if let Some(fingerprint) = holder.map(|key| Fingerprint::compute(&group, &key.0)) {
                 fingerprints = fingerprints.take(&fingerprint).into_iter().collect();
             }
-            self.closings.entry((group, holder)).or_default().push(Closing { fingerprints, net_drawn });
+            self.closings.entry((group, holder)).or_default().push(Closing { fingerprints, account_keys, net_drawn });
         } else if statement.genesis().is_v3() {
             for account in accounts {
                 for key in iter_ticket_keys(account) {

@@ -138,6 +138,7 @@ fn settle_groups(
         let attestations = copies.iter().filter_map(|copy| copy.get_known_stalls()?.get_attestation());
         let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
+        selection.statement.discard_sales();
         let name = selection.statement.genesis().name.clone();
         books.add_sale_draws(&selection.statement);
         sale_charge_backs.insert(group, selection.unpaid_sales.charged_back);

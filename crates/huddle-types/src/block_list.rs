@@ -69,6 +69,11 @@ impl BlockList {
         }
     }
 
+    /// Returns the issuer of the first part, or `None` if the list is empty.
+    pub fn get_issuer(&self) -> Option<PublicKey> {
+        self.revocations.first().map(|each| each.issuer).or(self.segments.first().map(|each| each.issuer))
+    }
+
     /// Returns whether `issuer` signed every part.
     pub fn verify(&self, issuer: &PublicKey, verifier: &dyn Verifier) -> bool {
         self.revocations.iter().all(|each| each.issuer == *issuer && each.verify(verifier))

@@ -10,6 +10,7 @@ mod block_list;
 mod challenge;
 mod checkpoint;
 pub mod codec;
+mod collector;
 mod condition;
 mod crypto;
 mod deposit;
@@ -50,6 +51,7 @@ pub use challenge::Challenge;
 pub use checkpoint::{
     Certificate, CertificateConflict, Checkpoint, Height, InvalidCertificate, RemovalReason, RosterChange,
 };
+pub use collector::{CollectorGrant, CollectorIdentity};
 pub use condition::{Condition, MemberDigest};
 pub use crypto::{DirectVerifier, GroupId, GroupKey, Hash, PublicKey, SecretKey, Signature, Verifier};
 pub use deposit::{Deposit, DepositTotal, TopUp};

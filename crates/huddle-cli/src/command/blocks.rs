@@ -1,9 +1,9 @@
 //! The operator's commands that block many tickets at once, with no node.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use huddle_types::BlockList;
+use huddle_types::{BlockList, DirectVerifier, PublicKey};
 use serde_json::json;
 
 use super::context::Context;
@@ -15,6 +15,16 @@ use super::settle::decisions::{Decisions, DecisionsOption};
 
 /// Half of what a stall's ledger can block. The other half remains for the bulk blocks whose tickets are presented there.
 const MAX_ORDERED_BLOCKS: usize = 1024;
+
+/// Decodes and verifies the `content` of the list at `path`, which must be from `expected_issuer` if that is given.
+pub fn decode_block_list(path: &Path, content: &[u8], expected_issuer: Option<PublicKey>) -> Result<BlockList> {
+    let is_signed =
+        |list: &BlockList| expected_issuer.or(list.get_issuer()).is_none_or(|key| list.verify(&key, &DirectVerifier));
+    BlockList::decode_file(content).filter(is_signed).ok_or_else(|| {
+        let cause = "is not an intact block list of this issuer; write it again with `huddle issuer block-list`";
+        build_error("invalid_argument", format!("{} {cause}", path.display()))
+    })
+}
 
 /// Sign the list of all blocked tickets, for `huddle collect` or `huddle ticket block`, and optionally add to it
 #[derive(clap::Args)]

@@ -46,6 +46,13 @@ pub enum IssuerCommand {
         #[arg(long)]
         qr: bool,
     },
+    /// Issue an identity for `huddle collect`; whoever has it can read the statements of all your stalls
+    #[command(after_help = "Example:\n  huddle issuer collector --key issuer.key > collector.txt")]
+    Collector {
+        /// The file from `huddle issuer create-key`
+        #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
+        key_file: PathBuf,
+    },
     Vendor(super::vendor::VendorCommand),
     Block(super::lost_ticket::BlockCommand),
     BlockList(super::blocks::BlockListCommand),
@@ -125,6 +132,11 @@ impl IssuerCommand {
                 let text = Challenge(rand::random()).to_string();
                 let image = if qr { render_qr_code(&text)? } else { String::new() };
                 context.output.print_value(&json!({ "challenge": text }), image + &text)
+            }
+            Self::Collector { key_file } => {
+                let identity =
+                    huddle_collector::issue_identity(KeySeed(rand::random()), &huddle_node::load_key(&key_file)?);
+                context.output.print_value(&json!({ "collector": identity.to_string() }), identity)
             }
             Self::Vendor(command) => command.run(context),
             Self::Lookup(command) => command.run(context),

@@ -1,6 +1,7 @@
 //! The command line. Each subcommand is a struct of its arguments with a `run` method.
 
 mod blocks;
+mod collect;
 mod context;
 mod debts;
 mod files;
@@ -157,6 +158,7 @@ enum Command {
     Export(statement::ExportCommand),
     #[command(subcommand)]
     Issuer(issuer::IssuerCommand),
+    Collect(collect::CollectCommand),
     Settle(settle::SettleCommand),
     Payout(payout::PayoutCommand),
     #[command(subcommand)]
@@ -238,6 +240,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::ConfirmDevice => migration::confirm_device(context).await,
         Command::RetireDevice => migration::retire_device(context).await,
         Command::Issuer(command) => command.run(context),
+        Command::Collect(command) => command.run(context).await,
         Command::Settle(command) => command.run(context),
         Command::Payout(command) => command.run(context),
         Command::Gate(command) => command.run(context),

@@ -19,7 +19,6 @@ use super::settle::inputs::SettlementInputs;
 use super::settle::{MAX_PRINTED_PAYMENTS, Report};
 use crate::spreadsheet::{BYTE_ORDER_MARK, escape_text};
 
-const COMMISSION_COLUMN: &str = "commission_percent";
 const BATCH_PREFIX: &str = "batch-";
 
 /// Settle all statements so far, and write a batch of what has not been paid yet
@@ -162,16 +161,26 @@ impl PayoutCommand {
     }
 }
 
+/// A column that may hold a rate under another title is refused, because ignoring it would pay the wrong amount.
 fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate>> {
-    let payouts = report.settlement.currencies.iter().flat_map(|book| &book.payouts);
-    let cells =
-        payouts.filter_map(|payout| Some((payout, report.columns.payees.find_cell(&payout.key, COMMISSION_COLUMN)?)));
-    let rates = cells.map(|(payout, cell)| {
-        let describe_error =
-            |cause| format!("column {COMMISSION_COLUMN:?} of \"{}\" is {cell:?}: {cause}", payout.name);
-        Ok((payout.key, cell.parse().map_err(|cause| build_error("invalid_csv", describe_error(cause)))?))
-    });
-    rates.collect()
+    let mut rates = BTreeMap::new();
+    for payout in report.settlement.currencies.iter().flat_map(|book| &book.payouts) {
+        for (title, cell) in
+            report.columns.payees.iter_cells(&payout.key).filter(|(title, _)| title.contains("commission"))
+        {
+            let refuse = |cause| {
+                build_error("invalid_csv", format!("column {title:?} of \"{}\" is {cell:?}: {cause}", payout.name))
+            };
+            let letters = title.replace('%', "percent").replace(|character: char| !character.is_alphanumeric(), "");
+            ensure!(
+                letters == "commissionpercent",
+                refuse("name it commission_percent if it holds the rate, or else omit that word")
+            );
+            let rate = cell.parse().map_err(refuse)?;
+            ensure!(*rates.entry(payout.key).or_insert(rate) == rate, refuse("another column has another rate"));
+        }
+    }
+    Ok(rates)
 }
 
 fn encode_batch(batch: &PayoutBatch, columns: &InputColumns) -> Vec<u8> {

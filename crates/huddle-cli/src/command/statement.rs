@@ -124,7 +124,7 @@ fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> boo
 
 /// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which
 /// is then kept at the returned path if it is not covered.
-fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
+pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory(path);
     let mut needs_copy = false;
     check_replaceable(path, |old| {

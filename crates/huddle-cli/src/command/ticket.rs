@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_api::{
-    Client, EvidenceQuery, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder, TopUpRedemption,
+    BlockListPart, Client, EvidenceQuery, GroupSubmission, NewTicket, ScannedCode, StallPayment, TicketBlockOrder,
+    TopUpRedemption,
 };
 use huddle_engine::TicketView;
 use huddle_ledger::{Proof, verify_proof_file};
-use huddle_types::{Currency, DirectVerifier, DoubleDrawProof, PublicKey};
+use huddle_types::{BlockList, Currency, DirectVerifier, DoubleDrawProof, PublicKey};
 
+use super::blocks::decode_block_list;
 use super::context::{Context, GroupContext};
 use super::files::{build_hashed_file_name, create_directory, read_file, read_secret_argument, write_file};
 use super::format::format_table;
@@ -50,7 +52,7 @@ pub enum TicketCommand {
     #[command(after_help = "Examples:\n  huddle ticket block huddle-block:...\n  \
                             huddle ticket block proofs/double-draw-KEY.json --group Tacos")]
     Block {
-        /// The text from `huddle issuer block`, or a proof file
+        /// The text from `huddle issuer block`, the file from `huddle issuer block-list`, or a proof file
         #[arg(value_name = "TEXT_OR_FILE")]
         file: PathBuf,
         #[command(flatten)]
@@ -144,8 +146,17 @@ async fn revoke_ticket(context: &Context, text: &str, timeout: TimeoutOption) ->
 }
 
 async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) -> Result<()> {
-    let verified = verify_proof_file(&read_file(file)?, None, &DirectVerifier)
-        .map_err(|error| build_error("invalid_proof", error))?;
+    let content = read_file(file)?;
+    if BlockList::has_file_prefix(&content) {
+        let (list, client) = (decode_block_list(file, &content, None)?, context.connect_node()?);
+        for part in list.split_parts() {
+            client.store_block_list(&BlockListPart { content: hex::encode(part.encode_file()) }).await?;
+        }
+        let text = format!("This device holds the {} blocks. Load them on the other staff too.", list.count_blocks());
+        return context.output.print_value(&serde_json::json!({ "block_count": list.count_blocks() }), text);
+    }
+    let verified =
+        verify_proof_file(&content, None, &DirectVerifier).map_err(|error| build_error("invalid_proof", error))?;
     let Proof::DoubleDraw(proof) = verified else {
         return Err(build_error("invalid_proof", "expected a double-draw proof"));
     };

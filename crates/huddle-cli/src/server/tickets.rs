@@ -1,13 +1,14 @@
 //! Routes for prepaid tickets, top-ups and double-draw proofs.
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use huddle_api::{
-    EvidenceQuery, GroupSubmission, InviteView, NewTicket, StallCodeQuery, TicketBlock, TicketBlockOrder,
-    TicketEvidence, TopUpRedemption,
+    BlockListPart, EvidenceQuery, GroupSubmission, InviteView, NewTicket, StallCodeQuery, TicketBlock,
+    TicketBlockOrder, TicketEvidence, TopUpRedemption,
 };
 use huddle_engine::{Request, TicketView};
 use huddle_node::Node;
-use huddle_types::{DoubleDrawProof, TicketRevocation, TopUp};
+use huddle_types::{BlockList, DoubleDrawProof, TicketRevocation, TopUp};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -22,6 +23,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(list_double_draw_proofs))
         .routes(routes!(block_ticket))
         .routes(routes!(revoke_ticket))
+        .routes(routes!(store_block_list))
         .routes(routes!(list_ticket_evidence))
 }
 
@@ -103,6 +105,17 @@ async fn revoke_ticket(
 ) -> ApiResult<Json<TicketBlock>> {
     let revocation: TicketRevocation = order.block.parse().map_err(ApiError::from_invalid_argument)?;
     Ok(Json(TicketBlock { is_blocked: node.revoke_ticket(&group, &revocation)? }))
+}
+
+/// Store a part of the issuer's block list, as staff of one of its stalls
+///
+/// The device keeps the union of all parts, and its stalls then refuse those tickets.
+#[utoipa::path(post, path = "/v1/block-list", tag = "tickets", request_body = BlockListPart,
+    responses((status = NO_CONTENT)))]
+async fn store_block_list(State(node): State<Node>, Json(part): Json<BlockListPart>) -> ApiResult<StatusCode> {
+    let list = hex::decode(part.content).ok().and_then(|content| BlockList::decode_file(&content));
+    node.store_block_list(&list.ok_or_else(|| ApiError::from_invalid_argument("content is not a block list"))?)?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// List the statements and receipts which prove that groups gave value back to the device's tickets

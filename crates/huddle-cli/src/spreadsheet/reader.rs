@@ -108,10 +108,14 @@ fn decode_text(bytes: &[u8]) -> (String, bool) {
     (text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n"), encoding == WINDOWS_1252)
 }
 
+/// Ignores letter case, and takes a space or a hyphen in `title` for an underscore.
+fn is_same_name(title: &str, name: &str) -> bool {
+    title.replace([' ', '-'], "_").eq_ignore_ascii_case(name)
+}
+
 /// Returns whether `title` is `name`, alone or with one of `units`: `Amount (EUR)`, `Amount in €`, `amount_eur`.
 fn is_column_title(title: &str, name: &str, units: &[String]) -> bool {
-    let Some((_, rest)) = title.split_at_checked(name.len()).filter(|(start, _)| start.eq_ignore_ascii_case(name))
-    else {
+    let Some((_, rest)) = title.split_at_checked(name.len()).filter(|(start, _)| is_same_name(start, name)) else {
         return false;
     };
     let trim_punctuation =
@@ -166,7 +170,7 @@ impl Sheet {
 
     /// Returns the index of the column `name`, which must not be repeated.
     pub fn find_column(&self, name: &str) -> Result<Option<usize>> {
-        let mut indices = (0..self.header.cells.len()).filter(|&index| self.header.cells[index] == name);
+        let mut indices = (0..self.header.cells.len()).filter(|&index| is_same_name(&self.header.cells[index], name));
         let first = indices.next();
         ensure!(indices.next().is_none(), self.header.build_error(format!("two columns are named {name:?}")));
         Ok(first)

@@ -1,6 +1,7 @@
 //! Tickets, kitties, dissolution and settlement, through the `huddle` binary.
 
 mod archive;
+mod collector;
 #[path = "../common/mod.rs"]
 mod common;
 mod control_totals;
@@ -23,5 +24,6 @@ mod roles;
 mod settlement_files;
 mod support;
 mod tickets;
+mod two_days;
 mod two_histories;
 mod vendors;

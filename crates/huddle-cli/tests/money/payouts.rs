@@ -95,7 +95,9 @@ async fn vendors_own_commission_overrides_the_default_and_two_bank_accounts_are_
         festival.operator.write_file("vendors.csv", format!("vendor,commission_percent,iban\n{rows}"));
         get_error_message(festival.run_payout("--new-journal --json").await, "invalid_csv");
     }
-    festival.operator.write_file("vendors.csv", format!("vendor;Commission_Percent\n{vendor};10 %"));
+    festival.operator.write_file("vendors.csv", format!("vendor,Commission\n{vendor},10"));
+    get_error_message(festival.run_payout("--new-journal --json").await, "invalid_csv");
+    festival.operator.write_file("vendors.csv", format!("vendor;Commission (%)\n{vendor};10 %"));
     assert_eq!(
         festival.run_payout("--new-journal --commission 1 --json").await.expect_json(0)["lines"][0]["pay"],
         3600

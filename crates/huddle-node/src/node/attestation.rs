@@ -1,8 +1,10 @@
 //! What a vendor's device accepts from the operator, and attests in its statements.
 
+use std::collections::BTreeSet;
+
 use huddle_engine::{Engine, Error as EngineError, StatementView};
 use huddle_ledger::{Attestation, attest_statement};
-use huddle_types::{Challenge, DirectVerifier, TicketRevocation};
+use huddle_types::{BlockList, Challenge, DirectVerifier, PublicKey, TicketRevocation};
 
 use super::Node;
 use crate::error::Result;
@@ -19,13 +21,33 @@ impl Node {
             };
         };
         // The blocks are read first, so that a stall which the statement does not list has inherited them.
-        let tables = self.device.context.store.lock_tables();
-        let blocks = tables.get_revocations().keys().filter(|(issuer, _)| *issuer == identity.issuer);
-        let attestation = Attestation { challenge, blocked_tickets: blocks.map(|&(_, key)| key).collect() };
-        drop(tables);
+        let attestation = Attestation { challenge, blocked_tickets: self.list_revoked_keys(&identity.issuer) };
         let view = group.update(Engine::export_statement)?;
         let file = attest_statement(&view.file, attestation, &identity.seed.to_secret_key());
         Ok(StatementView { file: file.unwrap_or(view.file), ..view })
+    }
+
+    /// Lists the keys of the tickets whose revocations by `issuer` this device stores.
+    pub(crate) fn list_revoked_keys(&self, issuer: &PublicKey) -> BTreeSet<PublicKey> {
+        let tables = self.device.context.store.lock_tables();
+        tables.get_revocations().keys().filter(|(each, _)| each == issuer).map(|&(_, key)| key).collect()
+    }
+
+    /// Durably adds `list` to the blocks of this device, which must be staff of a stall of its issuer. From then on, no
+    /// stall orders a draw on one of those tickets that this device has carried.
+    pub fn store_block_list(&self, list: &BlockList) -> Result<()> {
+        let Some(issuer) = list.get_issuer() else { return Ok(()) };
+        let stalls = self.device.list_own_stalls(&issuer);
+        if stalls.is_empty() || !list.verify(&issuer, &DirectVerifier) {
+            let reason = "it is not signed by the issuer of one of this device's stalls".to_owned();
+            return Err(EngineError::InvalidArgument { parameter: "block list", reason }.into());
+        }
+        list.segments.iter().try_for_each(|segment| self.device.context.tickets.blocks.save_segment(segment))?;
+        if !list.revocations.is_empty() {
+            self.device.proof_carrier.lock().save_revocations(&list.revocations, &self.device.context.store)?;
+            self.carry_proofs_to(&stalls);
+        }
+        Ok(())
     }
 
     /// Has `group` refuse the ticket of `revocation`, and returns whether it does. Repeat the call until it returns true.
@@ -33,7 +55,10 @@ impl Node {
     pub fn revoke_ticket(&self, group: &Group, revocation: &TicketRevocation) -> Result<bool> {
         let (issuer, is_closed) = group.read(|engine, _| Ok((engine.get_own_stall_issuer(), engine.has_ended())))?;
         if issuer == Some(revocation.issuer) && revocation.verify(&DirectVerifier) {
-            self.device.proof_carrier.lock().save_revocation(revocation.clone(), &self.device.context.store)?;
+            self.device
+                .proof_carrier
+                .lock()
+                .save_revocations(std::slice::from_ref(revocation), &self.device.context.store)?;
             if is_closed {
                 self.carry_proofs_to(&self.list_groups());
                 return Ok(true);

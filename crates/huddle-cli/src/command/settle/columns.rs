@@ -67,9 +67,9 @@ impl CarriedColumns {
         }
     }
 
-    /// Returns the cell of `key` in the column `name`, unless it is empty.
-    pub fn find_cell(&self, key: &PublicKey, name: &str) -> Option<&str> {
-        Some(self.rows.get(key)?.get(&self.names.iter().position(|each| each == name)?)?)
+    /// Iterates over the column names and the nonempty cells of `key`.
+    pub fn iter_cells(&self, key: &PublicKey) -> impl Iterator<Item = (&str, &str)> {
+        self.rows.get(key).into_iter().flatten().map(|(&index, cell)| (self.names[index].as_str(), cell.as_str()))
     }
 
     /// Encodes a file whose rows end with the cells of their keys. A name that `header` has gets the prefix `input_`.

@@ -1,0 +1,209 @@
+//! The collector's directory: the latest statement from each device, and when each stall was last seen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
+use huddle_settlement::Vendor;
+use huddle_types::{AccountId, Challenge, DirectVerifier, GroupId, PublicKey};
+use jiff::Timestamp;
+use serde::Serialize;
+
+use crate::command::files::{build_hashed_file_name, create_directory, lock_parent_directory, read_sheet, write_file};
+use crate::command::format::format_table;
+use crate::command::issuer::parse_id;
+use crate::command::settle::staleness::format_age;
+use crate::command::statement::write_proof_file;
+use crate::spreadsheet::{encode_sheet, escape_text};
+
+const FILE_NAME: &str = "collected.csv";
+const HEADER: [&str; 9] =
+    ["name", "group", "vendor_key", "state", "entries", "takings", "currency", "missing_blocks", "seen_at"];
+
+/// One row of `collected.csv`.
+#[derive(Clone, Serialize)]
+struct StallRow {
+    name: String,
+    group: GroupId,
+    vendor_key: Option<PublicKey>,
+    state: String,
+    entries: u64,
+    /// In major units.
+    takings: String,
+    currency: String,
+    missing_blocks: usize,
+    /// By the collector's clock.
+    #[serde(serialize_with = "serialize_time")]
+    seen_at: Timestamp,
+}
+
+fn serialize_time<S: serde::Serializer>(time: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(time)
+}
+
+impl StallRow {
+    fn from_statement(statement: &VerifiedStatement, missing_blocks: usize) -> Self {
+        let (genesis, accounts) = (statement.genesis(), statement.list_accounts());
+        let takings = accounts.iter().filter(|account| account.id == AccountId(0));
+        let takings: i128 = takings.map(|account| i128::from(account.balance) - account.get_deposited_total()).sum();
+        Self {
+            name: genesis.name.to_string(),
+            group: *statement.group(),
+            vendor_key: genesis.extension.vendor.as_ref().map(|proof| proof.key),
+            state: if statement.is_closed() { "closed" } else { "open" }.to_owned(),
+            entries: statement.log().length(),
+            takings: genesis.currency.format_amount(takings),
+            currency: genesis.currency.code().to_owned(),
+            missing_blocks,
+            seen_at: Timestamp::from_second(Timestamp::now().as_second()).unwrap_or_default(),
+        }
+    }
+
+    fn format_cells(&self) -> [String; 9] {
+        [
+            escape_text(&self.name),
+            self.group.to_string(),
+            self.vendor_key.map(|key| key.to_string()).unwrap_or_default(),
+            escape_text(&self.state),
+            self.entries.to_string(),
+            escape_text(&self.takings),
+            escape_text(&self.currency),
+            self.missing_blocks.to_string(),
+            self.seen_at.to_string(),
+        ]
+    }
+}
+
+fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
+    if !path.try_exists()? {
+        return Ok(BTreeMap::new());
+    }
+    read_sheet(path, "group", |sheet| {
+        let read_texts = |name| sheet.parse_column(name, str::parse::<String>);
+        let [names, states, takings, currencies] =
+            [read_texts("name")?, read_texts("state")?, read_texts("takings")?, read_texts("currency")?];
+        let (groups, entries) = (sheet.parse_column("group", parse_id)?, sheet.parse_column("entries", str::parse)?);
+        let (missing_blocks, times) =
+            (sheet.parse_column("missing_blocks", str::parse)?, sheet.parse_column("seen_at", str::parse)?);
+        let vendor_column = sheet.find_column("vendor_key")?;
+        let rows = sheet.rows.iter().enumerate().map(|(index, row)| StallRow {
+            name: names[index].clone(),
+            group: groups[index],
+            vendor_key: vendor_column.and_then(|column| row.cells[column].parse().ok()),
+            state: states[index].clone(),
+            entries: entries[index],
+            takings: takings[index].clone(),
+            currency: currencies[index].clone(),
+            missing_blocks: missing_blocks[index],
+            seen_at: times[index],
+        });
+        Ok(rows.map(|row| (row.group, row)).collect())
+    })
+}
+
+pub struct Register {
+    directory: PathBuf,
+    issuer: PublicKey,
+    challenge: Challenge,
+    rows: BTreeMap<GroupId, StallRow>,
+    /// The stalls that have answered in this run.
+    seen_groups: BTreeSet<GroupId>,
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    stalls: Vec<StallRow>,
+    seen_count: usize,
+    /// The listed vendors of which no run has seen a stall.
+    unseen_vendors: Vec<Vendor>,
+    pub problems: Vec<String>,
+}
+
+impl Register {
+    pub fn open(directory: PathBuf, issuer: PublicKey, challenge: Challenge) -> Result<Self> {
+        create_directory(&directory)?;
+        let rows = read_rows(&directory.join(FILE_NAME))?;
+        Ok(Self { directory, issuer, challenge, rows, seen_groups: BTreeSet::new(), problems: Vec::new() })
+    }
+
+    pub fn add_problem(&mut self, text: String) {
+        eprintln!("warning: {text}");
+        self.problems.push(text);
+    }
+
+    /// Saves `file` if it is a statement of one of the issuer's stalls. Only an error in writing is returned.
+    pub fn add_statement(&mut self, file: &str, missing_block_count: usize) -> Result<()> {
+        let statement = match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
+            Ok(Proof::Statement(statement)) if statement.genesis().issuer == self.issuer => statement,
+            result => {
+                let cause = result.map_or_else(|error| error.to_string(), |proof| proof.to_string());
+                self.add_problem(format!("a device sent a file that is no statement of your stalls: {cause}"));
+                return Ok(());
+            }
+        };
+        let exporter = statement.get_exporter().map(|key| format!("{key:.16}")).unwrap_or_default();
+        let stem = format!("{:.16}-{exporter}", statement.group());
+        // A restored device may send less than it did before, and both files are evidence.
+        if write_proof_file(&self.directory.join(format!("{stem}.json")), file).is_err() {
+            write_file(&self.directory.join(build_hashed_file_name(&stem, file)), file)?;
+        }
+        let row = StallRow::from_statement(&statement, missing_block_count);
+        let attestation = statement.get_known_stalls().and_then(|known| known.get_attestation());
+        if row.vendor_key.is_some() && attestation.is_none_or(|each| each.challenge != Some(self.challenge)) {
+            self.add_problem(format!("the statement of \"{}\" ({}) does not sign the challenge", row.name, row.group));
+            return Ok(());
+        }
+        eprintln!("Collected \"{}\": {} {}.", row.name, row.takings, row.currency);
+        if missing_block_count > 0 {
+            self.add_problem(format!(
+                "a device of \"{}\" ({}) lacks {missing_block_count} blocks",
+                row.name, row.group
+            ));
+        }
+        let path = self.directory.join(FILE_NAME);
+        let _lock = lock_parent_directory(&path);
+        self.rows = read_rows(&path)?;
+        self.seen_groups.insert(row.group);
+        // A device that is behind has not seen the stall's present state.
+        if self.rows.get(&row.group).is_none_or(|old| old.entries <= row.entries) {
+            self.rows.insert(row.group, row);
+        }
+        write_file(&path, encode_sheet(&HEADER, self.rows.values().map(StallRow::format_cells)))
+    }
+
+    pub fn into_summary(mut self, mut vendors: Vec<Vendor>) -> Summary {
+        if self.seen_groups.is_empty() {
+            self.add_problem(
+                "no stall has answered; check --transport, and that the stalls name this collector's issuer".to_owned(),
+            );
+        }
+        let seen_keys = BTreeSet::from_iter(self.rows.values().filter_map(|row| row.vendor_key));
+        vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
+        let mut stalls = Vec::from_iter(self.rows.into_values());
+        stalls.sort_by_cached_key(|row| (row.name.clone(), row.seen_at));
+        Summary { stalls, seen_count: self.seen_groups.len(), unseen_vendors: vendors, problems: self.problems }
+    }
+}
+
+impl Summary {
+    pub fn describe(&self) -> String {
+        let stalls = self.stalls.iter().map(|row| {
+            let name = format!(
+                "{}{} ({:.8})",
+                row.name,
+                if row.vendor_key.is_some() { "" } else { ", not verified" },
+                row.group
+            );
+            let age = format_age(row.seen_at.as_millisecond().try_into().unwrap_or(0));
+            [name, row.state.clone(), format!("{} {}", row.takings, row.currency), age]
+        });
+        let unseen = self
+            .unseen_vendors
+            .iter()
+            .map(|vendor| [vendor.name.to_string(), String::new(), String::new(), "never".to_owned()]);
+        let table = format_table(&["STALL", "STATE", "TAKINGS", "LAST SEEN"], stalls.chain(unseen));
+        format!("{table}\n\nStalls that answered in this run: {}.", self.seen_count)
+    }
+}

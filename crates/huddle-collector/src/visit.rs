@@ -1,0 +1,93 @@
+//! The sequence of a collector's calls to one device. The blocks come first, so that the statements show them.
+
+use huddle_types::{BlockList, Challenge, GroupId};
+
+use crate::{Request, Response};
+
+/// The parts of a [`BlockList`] in one call: about 150 kB, which an interruption does not lose once it is stored.
+const PARTS_PER_CALL: usize = 8;
+/// A stall without a quorum orders no block. Its statement is fetched after this many calls without progress.
+const MAX_IDLE_CALLS: u32 = 8;
+
+/// What a collector has got from a device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Report {
+    /// A statement, which the caller must verify.
+    Statement {
+        /// The proof file.
+        file: String,
+        /// The number of the collector's blocks that the device has not stored, or that the stall has not ordered.
+        missing_block_count: usize,
+    },
+    /// The device's reason for refusing a call. It is not authenticated.
+    Failure(String),
+}
+
+pub(crate) struct Visit {
+    /// The request of the running call.
+    pub request: Request,
+    /// The last is sent first.
+    unsent_parts: Vec<BlockList>,
+    unstored_block_count: usize,
+    /// The least sum of the stalls' unordered blocks, and the number of calls since it fell.
+    progress: (usize, u32),
+    /// With their unordered blocks. The last is that of `request`.
+    stalls: Vec<(GroupId, usize)>,
+}
+
+impl Visit {
+    pub fn new() -> Self {
+        let (request, progress) = (Request::GetInventory, (usize::MAX, 0));
+        Self { request, unsent_parts: Vec::new(), unstored_block_count: 0, progress, stalls: Vec::new() }
+    }
+
+    /// Takes the `response` to `request`, which must not be [`Request::Finish`], and selects the next request.
+    pub fn handle_response(&mut self, response: Response, blocks: &BlockList, challenge: Challenge) -> Option<Report> {
+        let mut report =
+            if let Response::Failure(reason) = &response { Some(Report::Failure(reason.clone())) } else { None };
+        match (&self.request, response) {
+            (Request::GetInventory, response) => {
+                let missing =
+                    if let Response::Inventory(held) = response { held.select_missing(blocks) } else { blocks.clone() };
+                self.unstored_block_count = missing.count_blocks();
+                self.unsent_parts = missing.split_parts().into_iter().rev().collect();
+                self.request = self.take_store_request();
+            }
+            (Request::StoreBlocks(list), Response::Done) => {
+                self.unstored_block_count -= list.count_blocks();
+                self.request = self.take_store_request();
+            }
+            (Request::StoreBlocks(_), _) => self.request = Request::ListStalls,
+            (Request::ListStalls, Response::Stalls(stalls)) => {
+                let count = stalls.iter().fold(0, |sum: usize, stall| sum.saturating_add(stall.unordered_block_count));
+                self.progress =
+                    if count < self.progress.0 { (count, 0) } else { (self.progress.0, self.progress.1 + 1) };
+                if count == 0 || self.progress.1 == MAX_IDLE_CALLS {
+                    self.stalls = stalls.iter().map(|stall| (stall.group, stall.unordered_block_count)).collect();
+                    self.request = self.get_export_request(challenge);
+                }
+            }
+            (_, response) => {
+                if let (Some((_, unordered_count)), Response::Statement(file)) = (self.stalls.pop(), response) {
+                    let missing_block_count = self.unstored_block_count.saturating_add(unordered_count);
+                    report = Some(Report::Statement { file, missing_block_count });
+                }
+                self.request = self.get_export_request(challenge);
+            }
+        }
+        report
+    }
+
+    fn take_store_request(&mut self) -> Request {
+        let mut list = BlockList::default();
+        for part in std::iter::from_fn(|| self.unsent_parts.pop()).take(PARTS_PER_CALL) {
+            list.revocations.extend(part.revocations);
+            list.segments.extend(part.segments);
+        }
+        if list.count_blocks() == 0 { Request::ListStalls } else { Request::StoreBlocks(list) }
+    }
+
+    fn get_export_request(&self, challenge: Challenge) -> Request {
+        self.stalls.last().map_or(Request::Finish, |&(group, _)| Request::ExportStatement(group, challenge))
+    }
+}

@@ -1,0 +1,85 @@
+//! Answers the operator's collector.
+
+use std::sync::Arc;
+
+use huddle_collector::{Call, Inventory, Request, Response, Server, StallSummary, is_collection_frame};
+use huddle_engine::Error as EngineError;
+use huddle_types::{GroupId, PublicKey, get_key_prefix};
+
+use super::{Device, Frame};
+use crate::error::Result;
+use crate::group::Group;
+use crate::node::Node;
+
+impl Device {
+    /// Lists the running stalls of `issuer` of whose staff this device is or was.
+    pub(crate) fn list_own_stalls(&self, issuer: &PublicKey) -> Vec<Group> {
+        let get_issuer = |group: &Group| group.read(|engine, _| Ok(engine.get_own_stall_issuer())).ok().flatten();
+        self.list_responsive_groups().into_iter().filter(|group| get_issuer(group) == Some(*issuer)).collect()
+    }
+
+    pub(super) fn handle_collection_frames(self: &Arc<Self>, frames: &[Frame]) {
+        let (environment, transport) = (&self.context.environment, &self.context.transport);
+        for frame in frames.iter().filter(|frame| is_collection_frame(frame.payload)) {
+            let create_server =
+                || Server::new(environment.generate_seed(), transport.get_properties().max_payload_bytes);
+            let (transmits, call) = self.collection_server.lock().get_or_insert_with(create_server).handle_frame(
+                environment.read_monotonic(),
+                (frame.source, frame.payload),
+                |issuer| !self.list_own_stalls(issuer).is_empty(),
+                &*environment.get_verifier(),
+            );
+            // The exchange belongs to no group, and only a unicast transport needs one.
+            transmits.iter().for_each(|transmit| self.context.send_frame(GroupId([0; 32]), transmit));
+            let Some(call) = call else { continue };
+            let device = self.clone();
+            if let Err(error) = self.maintenance_worker.submit_job(Box::new(move || device.run_call(call))) {
+                tracing::warn!(%error, "failed to start the thread for a collector's call");
+            }
+        }
+    }
+
+    fn run_call(self: Arc<Self>, Call { id, issuer, request }: Call) {
+        let response =
+            self.answer_request(&issuer, request).unwrap_or_else(|error| Response::Failure(error.to_string()));
+        let encoded_response = Server::encode_response(&response);
+        if let Some(server) = self.collection_server.lock().as_mut() {
+            server.complete_call(id, encoded_response);
+        }
+    }
+
+    fn answer_request(self: &Arc<Self>, issuer: &PublicKey, request: Request) -> Result<Response> {
+        let node = Node::from_device(self.clone());
+        Ok(match request {
+            Request::GetInventory => Response::Inventory(Inventory {
+                revoked_keys: node.list_revoked_keys(issuer).iter().map(get_key_prefix).collect(),
+                segment_ids: self
+                    .context
+                    .tickets
+                    .blocks
+                    .list_segment_ids(issuer)
+                    .iter()
+                    .map(|id| id.truncate())
+                    .collect(),
+            }),
+            Request::StoreBlocks(list) => node.store_block_list(&list).map(|()| Response::Done)?,
+            Request::ListStalls => {
+                let keys = node.list_revoked_keys(issuer);
+                let summarize_stall = |group: &Group| {
+                    let unordered_block_count = group.read(|engine, _| {
+                        Ok(keys.iter().filter(|key| !engine.has_ended() && !engine.is_ticket_blocked(key)).count())
+                    });
+                    Some(StallSummary { group: group.get_id(), unordered_block_count: unordered_block_count.ok()? })
+                };
+                Response::Stalls(self.list_own_stalls(issuer).iter().filter_map(summarize_stall).collect())
+            }
+            Request::ExportStatement(group_id, challenge) => {
+                let group = self.list_own_stalls(issuer).into_iter().find(|group| group.get_id() == group_id);
+                let group = group.ok_or(EngineError::PermissionDenied { role: "stall's staff" })?;
+                let has_identity = group.read(|engine, _| engine.get_vendor_identity())?.is_some();
+                Response::Statement(node.export_statement(&group, has_identity.then_some(challenge))?.file)
+            }
+            Request::Finish => Response::Done,
+        })
+    }
+}
