@@ -47,7 +47,7 @@ async fn send_customer_request(
 ) -> Result<Option<Outcome>> {
     let id = match command.clone() {
         Command::Submit(id, Request::Purchase { amount, reference, ticket, timeout_s, .. }) => {
-            let (code, is_new_id) = (code.to_string(), false);
+            let (code, is_new_id) = (code.to_string(), true);
             let payment = StallPayment {
                 id,
                 code,

@@ -41,7 +41,7 @@ impl Client {
         let future = async move {
             let id = match call {
                 Command::Submit(id, Request::Purchase { amount, reference, ticket, timeout_s, .. }) => {
-                    let options = PurchaseOptions { ticket, timeout_s, is_new_id: false, is_further_order: true };
+                    let options = PurchaseOptions { ticket, timeout_s, is_new_id: true, is_further_order: true };
                     let scanned = ScannedCode::Customer((*code).clone());
                     let view = node.pay_code_async(&scanned, &name, id, amount, reference, options).await?;
                     mailbox.outcomes.lock().push(Outcome::Accepted(view.id.clone()));
