@@ -196,6 +196,11 @@ impl ItemQueue {
         self.items.iter().find(|item| item.is_proof()).cloned()
     }
 
+    /// Iterates over the items that are queued for the next event.
+    pub fn iter_queued_items(&self) -> impl Iterator<Item = &Item> {
+        self.items.iter()
+    }
+
     /// Returns whether no item is queued for the next event.
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()

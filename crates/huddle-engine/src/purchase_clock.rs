@@ -203,11 +203,10 @@ impl PurchaseClock {
     }
 
     /// Returns whether `held` has a purchase that could still apply, and no quorum was heard since it arrived. An event
-    /// that carried it would make it apply whenever the quorum returns, however late.
+    /// that carried it would make it apply whenever the quorum returns, however late. The ledger itself holds a sale request back.
     pub fn awaits_quorum(&self, node: NodeView, signals: QuorumSignals, held: &HeldItem) -> bool {
         let clock_s = build_clock_reply(node, [0; 4]).map_or(node.ledger.get_block_clock_s(), |reply| reply.clock_s);
-        let is_open_sale = matches!(&held.item, Item::Sale(request) if request.terms.deadline_s >= clock_s);
-        (is_open_sale || held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s))
+        held.item.list_purchases().iter().any(|&(_, deadline_s)| deadline_s >= clock_s)
             && !self.has_heard_quorum_since(node, signals, held.received_at)
     }
 

@@ -20,8 +20,9 @@ impl Ledger {
         let payload = &event.body().payload;
         let Some(&creator) = self.roster.find_voter(event.id().voter) else { return Vec::new() };
         self.record_event_time(creator.account, event);
+        self.witness_sales(event);
         if payload.is_empty() || !payload.is_within_limits() {
-            return Vec::new();
+            return std::mem::take(&mut self.new_records);
         }
         self.set_record_time(event.body().timestamp_ms);
         for item in payload.items.iter() {
@@ -35,7 +36,7 @@ impl Ledger {
                 Item::CarriedPurchases(run) => {
                     self.expand_purchases(run).iter().for_each(|signed| self.execute_carried(signed));
                 }
-                Item::Sale(request) => self.execute_sale(request),
+                Item::Sale(request) => self.admit_sale(event, request),
                 Item::RequestCheckpoint => self.schedule.is_requested = true,
                 Item::Expel(proof) => self.expel_account(proof),
                 Item::BlockTicket(proof) => self.block_ticket(proof),
@@ -276,6 +277,7 @@ impl Ledger {
     }
 
     pub(crate) fn append_record(&mut self, body: RecordBody) {
+        self.schedule.count_record(&body);
         let record = LogRecord { elapsed_s: self.elapsed_s, body };
         let (position, leaf) = (self.state.log.length(), merkle::hash_record(&record));
         for id in record.get_involved_accounts() {

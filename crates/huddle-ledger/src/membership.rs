@@ -142,6 +142,7 @@ impl Ledger {
 
     pub(crate) fn dissolve_group(&mut self) {
         self.state.is_dissolved = true;
+        self.state.held_sales.clear();
         self.append_record(RecordBody::Dissolved);
     }
 }

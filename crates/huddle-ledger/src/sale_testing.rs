@@ -91,6 +91,11 @@ impl TestGroup {
     /// Orders `request`, and returns its result if it has one.
     pub fn carry_sale(&mut self, request: &SaleRequest) -> Option<SaleResult> {
         self.carry_item(Item::Sale(Box::new(request.clone())));
+        for voter in self.get_live_voters() {
+            if self.ledger.iter_held_sales().any(|terms| *terms == request.terms) {
+                self.execute_event(self.sign_event(voter.account, vec![Item::Sale(Box::new(request.clone()))]));
+            }
+        }
         self.ledger.find_sale_result(&request.terms)
     }
 

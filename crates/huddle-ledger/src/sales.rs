@@ -3,12 +3,15 @@
 //! Invariants: a request has at most one record, and a purchase id at most one that is not `repeated_id`. The applied
 //! draws on a source are disjoint, and less their refunds they never exceed its value.
 
+mod witnesses;
+
 use huddle_types::{
     AccountId, Amount, Balance, IndexEntry, IndexHead, IndexedDraw, IndexedSale, Memo, Operation, PaymentSource,
     Position, RecordBody, Rejection, SaleRecord, SaleRefund, SaleRequest, SaleResult, SaleTerms,
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::witnesses::HeldSale;
 use crate::execution::ensure;
 use crate::money::{check_amount, check_credit};
 use crate::{Ledger, PrepareError, SalesIndex, SnapshotError};
@@ -82,16 +85,17 @@ impl Ledger {
             .collect()
     }
 
-    /// Returns whether `request` is authentic and would get a record now.
+    /// Returns whether `request` is authentic, has no result and is not ordered yet.
     pub(crate) fn can_execute_sale(&self, request: &SaleRequest) -> bool {
         self.genesis.accepts_sale_requests()
             && self.find_sale_result(&request.terms).is_none()
+            && self.can_hold_sale(&request.terms)
             && self.find_source_values(request).is_some()
             && request.verify_signatures(&self.genesis, &self.group, &*self.verifier)
     }
 
-    /// Executes a `request` that passed [`Self::can_execute_sale`].
-    pub(crate) fn execute_sale(&mut self, request: &SaleRequest) {
+    /// Executes an authentic `request` that has no result.
+    fn execute_sale(&mut self, request: &SaleRequest) {
         let Some(values) = self.find_source_values(request) else { return };
         let mut sale = IndexedSale::new(&self.group, self.state.log.length(), &request.terms, values, None);
         sale.rejection = self.check_sale(&request.terms, &sale).err();

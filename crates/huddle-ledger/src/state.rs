@@ -14,7 +14,7 @@ use crate::execution::conditions::NameCounts;
 use crate::merkle::Accumulator;
 use crate::requests::OpenRequests;
 use crate::roster_plan::{RosterPlanner, Silence, StallPlanner};
-use crate::sales::SalesSummary;
+use crate::sales::{HeldSale, SalesSummary};
 use crate::stall::price_codes::PaidPriceCodes;
 
 /// Everything that ordering and execution read, except the genesis record and the roster.
@@ -56,6 +56,9 @@ pub(crate) struct State {
     /// The default takes no bytes, and is the only value before a stall's first sale request.
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub sales: SalesSummary,
+    /// An empty list takes no bytes.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub held_sales: Vec<HeldSale>,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -105,7 +108,9 @@ impl State {
     pub fn encode(&self) -> Vec<u8> {
         let codes = self.paid_price_codes.clone().unwrap_or_default();
         let v5_fields = (self, &self.extension, &self.v4_extension, &self.stall_planner, &codes, &self.v5_extension);
-        if self.sales != SalesSummary::default() {
+        if !self.held_sales.is_empty() {
+            codec::encode(&(v5_fields, self.sales, &self.held_sales))
+        } else if self.sales != SalesSummary::default() {
             codec::encode(&(v5_fields, self.sales))
         } else if self.v5_extension != StateExtensionV5::default() {
             codec::encode(&v5_fields)
@@ -143,6 +148,9 @@ impl State {
         }
         if !remainder.is_empty() {
             state.sales = codec::decode_prefix(&mut remainder)?;
+        }
+        if !remainder.is_empty() {
+            state.held_sales = codec::decode_prefix(&mut remainder)?;
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

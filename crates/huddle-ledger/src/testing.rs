@@ -61,7 +61,8 @@ pub struct TestGroup {
     pub silent: BTreeSet<AccountId>,
     /// What each block adds to the block time.
     pub block_interval_ms: u64,
-    time_ms: TimestampMs,
+    /// The timestamp of the next event.
+    pub time_ms: TimestampMs,
     sequences: Frontier,
 }
 
@@ -215,7 +216,7 @@ impl TestGroup {
         self.submit_operation(payer, Operation::Transfer(transfer))
     }
 
-    fn get_live_voters(&self) -> Vec<Voter> {
+    pub(crate) fn get_live_voters(&self) -> Vec<Voter> {
         self.ledger.roster().voters.iter().filter(|voter| !self.silent.contains(&voter.account)).copied().collect()
     }
 

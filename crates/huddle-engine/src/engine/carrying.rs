@@ -106,7 +106,7 @@ impl Engine {
 
     /// Returns how long a carrier takes to answer with an event.
     pub(super) fn get_carrier_delay(&self) -> Duration {
-        self.gossip.get_round_trip() + self.gossip.get_period()
+        self.gossip.get_round_trip() + self.gossip.get_turn_delay()
     }
 
     /// Allows for one backup, if there is one.
@@ -244,7 +244,7 @@ impl Engine {
         let get_timeout = |carrier, &HeldItem { ref item, due_since, .. }: &HeldItem| {
             // In an idle group the carrier of a sale request speaks at once, and its event takes one link delay.
             if matches!(item, Item::Sale(_)) && self.gossip.get_last_frame_time() < due_since && !is_busy {
-                return due_since + self.gossip.get_round_trip() * 2 / 3;
+                return due_since + self.gossip.get_round_trip() * 2 / 3 + self.gossip.get_turn_delay();
             }
             let heard_at = self.ledger.roster().find_voter(carrier).and_then(|voter| self.get_last_heard(voter));
             let silent_at = heard_at.unwrap_or_default() + 2 * delay;

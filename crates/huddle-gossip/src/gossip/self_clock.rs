@@ -63,7 +63,8 @@ impl Gossip {
         if self.is_self_clocked() { self.get_step_delay() } else { self.pacer.get_period() }
     }
 
-    pub(super) fn is_self_clocked(&self) -> bool {
+    /// Returns whether [`Self::set_self_clocked`] has taken effect.
+    pub fn is_self_clocked(&self) -> bool {
         self.self_clock.queue_delay.is_some()
             && self.own_voter.is_some()
             && (2..=MAX_VOTER_COUNT).contains(&self.pool.table.get_voters().len())

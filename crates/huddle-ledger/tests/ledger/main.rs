@@ -18,6 +18,7 @@ mod renewal;
 mod requests;
 mod roles;
 mod roster_changes;
+mod sale_witnesses;
 mod sales;
 mod stalls;
 mod support;
