@@ -46,7 +46,9 @@ pub(crate) struct Pacer {
     updated_at: Instant,
     next_turn: Instant,
     pub is_contended: bool,
-    pub beacon: Option<BeaconSchedule>,
+    beacon: Option<BeaconSchedule>,
+    /// This voter's roster index at its last turn, as a fraction of the roster.
+    rank: f64,
 }
 
 impl Pacer {
@@ -59,6 +61,7 @@ impl Pacer {
             next_turn: now,
             is_contended: false,
             beacon: None,
+            rank: 0.0,
         }
     }
 
@@ -81,6 +84,29 @@ impl Pacer {
 
     pub fn set_voter_count(&mut self, voter_count: usize) {
         self.voter_count = voter_count.max(1) as u32;
+    }
+
+    /// Sets the access point's schedule, and postpones the next turn within its window if a long burst has shortened that.
+    pub fn set_beacon(&mut self, beacon: Option<BeaconSchedule>) {
+        self.beacon = beacon;
+        if let Some(beacon) = self.get_followed_beacon() {
+            let earliest = self.next_turn.saturating_sub((beacon.interval + beacon.window) / 2);
+            let time = self.compute_window_turn(beacon, earliest);
+            if time - self.next_turn < beacon.interval / 2 {
+                self.next_turn = self.next_turn.max(time);
+            }
+        }
+    }
+
+    fn get_followed_beacon(&self) -> Option<BeaconSchedule> {
+        self.beacon.filter(|beacon| self.period > beacon.interval / 2)
+    }
+
+    /// Returns the time of this voter's turn in the first window of `beacon` that starts after `earliest`.
+    fn compute_window_turn(&self, beacon: BeaconSchedule, earliest: Instant) -> Instant {
+        // Turns need about as long as the burst. Ending them early allows for an unknown delay from the antenna.
+        let span = (beacon.interval - beacon.window).div_duration_f64(beacon.window).min(1.0);
+        beacon.get_next_window_time(earliest, span * self.rank)
     }
 
     /// Returns the least useful interval between events, if each has `receiver_count` receivers.
@@ -154,23 +180,22 @@ impl Pacer {
         round_trip: Duration,
         is_interleaved: bool,
     ) {
+        let voters = table.get_voters();
+        let own_index = voters.partition_point(|&voter| voter < own_voter);
+        self.rank = own_index as f64 / voters.len().max(1) as f64;
         // Each event then cites the whole of the previous burst, and reaches the access point before the next.
-        if let Some(beacon) = self.beacon.filter(|beacon| self.period > beacon.interval / 2) {
-            let voters = table.get_voters();
+        if let Some(beacon) = self.get_followed_beacon() {
             let interval_count = self.period.div_duration_f64(beacon.interval).round();
-            let rank = voters.partition_point(|&voter| voter < own_voter) as f64 / voters.len() as f64;
-            let earliest = now + beacon.interval.mul_f64(interval_count - 1.0);
-            // Turns need about as long as the burst. Ending them early allows for an unknown delay from the antenna.
-            let span = (beacon.interval - beacon.window).div_duration_f64(beacon.window).min(1.0);
-            self.next_turn = beacon.get_next_window_time(earliest, span * rank);
+            // The frames of a turn in a burst leave in the next window, which must not get a second turn.
+            let earliest = beacon.defer_to_window(now, 0.5) + beacon.interval.mul_f64(interval_count - 1.0);
+            self.next_turn = self.compute_window_turn(beacon, earliest);
             return;
         }
         // With a shorter period the link delay is not known well enough.
         if self.period <= round_trip / 2 {
             return;
         }
-        let (arrival, voters) = (now + round_trip.mul_f64(DELAY_PER_ROUND_TRIP), table.get_voters());
-        let own_index = voters.partition_point(|&voter| voter < own_voter);
+        let arrival = now + round_trip.mul_f64(DELAY_PER_ROUND_TRIP);
         let spacing = if is_interleaved { INVERSE_GOLDEN_RATIO } else { (voters.len() as f64).recip() };
         let errors =
             voters.iter().enumerate().filter(|&(index, _)| index != own_index).filter_map(|(index, &voter)| {

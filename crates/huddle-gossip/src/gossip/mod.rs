@@ -309,6 +309,7 @@ impl Gossip {
     /// Updates the estimate from which the period is derived, and the number of members in range.
     pub fn set_channel(&mut self, channel: ChannelEstimate, member_count: usize) {
         (self.channel, self.member_count) = (channel, member_count);
+        self.pacer.set_beacon(channel.beacon);
     }
 
     /// Returns the loss of the latest turns.

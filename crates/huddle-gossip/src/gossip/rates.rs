@@ -136,7 +136,6 @@ impl Gossip {
         let is_weak = 1.0 - self.loss.get_loss() < MIN_RELATIVE_DELIVERY * (1.0 - self.typical_loss);
         self.pacer.is_contended =
             self.unicast.is_none() && !is_weak && self.collisions.is_contended(self.pacer.get_event_interval());
-        self.pacer.beacon = channel.beacon;
         self.pacer.update_period(now, demand, reported, min_interval.max(cpu_interval), mean_interval.is_some());
         let period = self.pacer.get_period();
         typical.event_interval_us = self.pacer.get_event_interval().as_micros() as u32;
@@ -155,7 +154,11 @@ impl Gossip {
             let interval = self.pacer.compute_min_interval(self.typical_round_trip, self.pool.table.get_voters().len());
             let turn_budget_bytes =
                 interval.as_secs_f64() * channel.bytes_per_s * channel.airtime_share * (1.0 - GUARANTEED_FRACTION);
-            self.repair_rate.use_spare_airtime(turn_budget_bytes - channel.frame_overhead_bytes, self.mean_event_bytes);
+            let turn_bytes = turn_budget_bytes - channel.frame_overhead_bytes;
+            // Behind an access point, a second spare symbol would only shorten the window between the bursts.
+            let max_bytes =
+                channel.beacon.map_or(f64::MAX, |_| self.mean_event_bytes + 1.5 * Repair::CHUNK_BYTES as f64);
+            self.repair_rate.use_spare_airtime(turn_bytes.min(max_bytes), self.mean_event_bytes);
             let elapsed = (now - self.rates_updated_at).min(period.max(round_trip));
             self.relay.update_reports(elapsed, period, self.audible_fraction);
             // A report asks for events like a summary does.

@@ -1,8 +1,10 @@
 //! The period, the phases and the repair rate under unusual conditions.
 
+use std::time::Duration;
+
 use huddle_gossip::wire::{Feedback, Section};
 use huddle_radio::{Partition, RadioConfig, RadioFault};
-use huddle_types::{ChannelEstimate, PeerId};
+use huddle_types::{BeaconSchedule, ChannelEstimate, PeerId};
 
 use crate::network::Network;
 use crate::{SECOND, assert_convergence, start_network};
@@ -80,6 +82,38 @@ fn a_creator_repeats_a_collided_event_before_it_is_requested() {
     let request_count = network.sum_statistic(|counters| counters.sent_requests) - request_count;
     let repeat_count = network.sum_statistic(|counters| counters.retransmitted_events);
     assert!(2 * request_count < repeat_count, "{request_count} requests, {repeat_count} repeated events");
+}
+
+#[test]
+fn a_long_burst_of_an_access_point_postpones_a_turn_and_adds_none() {
+    let mut network = start_network(5, RadioConfig::default());
+    let interval = Duration::from_millis(200);
+    let beacon_at = network.now + interval;
+    let build_channel = |burst_ms| {
+        let burst = Duration::from_millis(burst_ms);
+        let window_start = beacon_at.saturating_sub(2 * interval) + burst;
+        let beacon = Some(BeaconSchedule { interval, window_start, window: interval - burst });
+        ChannelEstimate {
+            bytes_per_s: 12_000.0,
+            frame_overhead_bytes: 100.0,
+            airtime_share: 0.7,
+            is_busy: false,
+            beacon,
+        }
+    };
+    network.members.iter_mut().for_each(|member| member.channel = Some(build_channel(40)));
+    network.run_for(10 * interval + Duration::from_millis(20));
+    let gossip = &mut network.members[0].gossip;
+    assert_eq!(gossip.get_period(), interval);
+    let turn_at = gossip.get_next_turn().unwrap();
+    assert_eq!(turn_at - network.now, Duration::from_millis(20));
+    gossip.set_channel(build_channel(80), 5);
+    assert_eq!(gossip.get_next_turn(), Some(turn_at + Duration::from_millis(40)));
+
+    network.members.iter_mut().for_each(|member| member.channel = Some(build_channel(80)));
+    let start = network.now;
+    network.run_for(interval);
+    assert_eq!(network.created_at.values().filter(|&&time| time > start).count(), 5);
 }
 
 #[test]

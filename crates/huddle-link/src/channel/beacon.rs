@@ -27,12 +27,39 @@ struct Burst {
     datagram_count: u32,
 }
 
+impl Burst {
+    fn get_duration(&self) -> Duration {
+        self.end - self.start
+    }
+}
+
+/// The times at which bursts start.
+#[derive(Clone, Copy)]
+struct Beacon {
+    interval: Duration,
+    /// The start of a burst that was on time.
+    start: Instant,
+}
+
+impl Beacon {
+    fn is_on_time(&self, burst: &Burst) -> bool {
+        let interval_count = (burst.start - self.start).div_duration_f64(self.interval);
+        self.interval.mul_f64((interval_count - interval_count.round()).abs()) <= TOLERANCE
+    }
+
+    fn is_predictable(&self, time: Instant) -> bool {
+        time - self.start < MAX_PREDICTED_INTERVALS * self.interval
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BeaconDetector {
     current: Burst,
     /// The latest finished bursts, oldest first.
     bursts: VecDeque<Burst>,
-    schedule: Option<BeaconSchedule>,
+    /// The median duration of `bursts`.
+    typical_duration: Duration,
+    beacon: Option<Beacon>,
 }
 
 impl BeaconDetector {
@@ -40,38 +67,48 @@ impl BeaconDetector {
         if now - self.current.end >= MIN_SILENCE {
             let burst = std::mem::replace(&mut self.current, Burst { start: now, end: now, datagram_count: 0 });
             if burst.datagram_count >= MIN_BURST_DATAGRAMS {
-                self.bursts.push_back(burst);
-                self.bursts.drain(..self.bursts.len().saturating_sub(BURST_COUNT));
-                self.schedule = self.fit_schedule();
+                self.record_burst(burst);
             }
         }
         (self.current.end, self.current.datagram_count) = (now, self.current.datagram_count.saturating_add(1));
     }
 
+    /// Returns the windows between the bursts. They start late enough for the latest burst, which may still be arriving.
     pub fn get_schedule(&self, now: Instant) -> Option<BeaconSchedule> {
-        self.schedule.filter(|schedule| now - schedule.window_start < MAX_PREDICTED_INTERVALS * schedule.interval)
+        let Beacon { interval, start } = self.beacon.filter(|beacon| beacon.is_predictable(now))?;
+        // The stations need as long as the access point, and no traffic may close the window.
+        let max_duration = (interval / 2).saturating_sub(GUARD_TIME);
+        let duration = self.typical_duration.max(self.current.get_duration()).min(max_duration);
+        let window = interval - duration - 2 * GUARD_TIME;
+        Some(BeaconSchedule { interval, window_start: start + duration + GUARD_TIME, window })
     }
 
-    fn fit_schedule(&self) -> Option<BeaconSchedule> {
+    /// Returns whether the latest datagram came through an access point.
+    pub fn is_detected(&self) -> bool {
+        self.beacon.is_some_and(|beacon| beacon.is_predictable(self.current.end))
+    }
+
+    fn record_burst(&mut self, burst: Burst) {
+        self.bursts.push_back(burst);
+        self.bursts.drain(..self.bursts.len().saturating_sub(BURST_COUNT));
+        let mut durations = Vec::from_iter(self.bursts.iter().map(Burst::get_duration));
+        self.typical_duration = *durations.select_nth_unstable(self.bursts.len() / 2).1;
+        // Transmissions stretch a burst and split it. Without a schedule they would do that to every later one too.
+        let previous = self.beacon.filter(|beacon| beacon.is_predictable(burst.start));
+        self.beacon = self.fit_beacon().or(previous.map(|beacon| match beacon.is_on_time(&burst) {
+            true => Beacon { start: burst.start, ..beacon },
+            false => beacon,
+        }));
+    }
+
+    fn fit_beacon(&self) -> Option<Beacon> {
         let (first, last) = self.bursts.front().zip(self.bursts.get(BURST_COUNT - 1))?;
         let gaps = self.bursts.iter().zip(self.bursts.iter().skip(1)).map(|(burst, next)| next.start - burst.start);
-        let shortest = gaps.min()?;
-        let interval =
-            (last.start - first.start).div_f64((last.start - first.start).div_duration_f64(shortest).round());
-        let is_on_time = |burst: &Burst| {
-            let interval_count = (burst.start - first.start).div_duration_f64(interval);
-            interval.mul_f64((interval_count - interval_count.round()).abs()) <= TOLERANCE
-        };
-        // The second longest, because one probe train must not close the window.
-        let mut durations = Vec::from_iter(self.bursts.iter().map(|burst| burst.end - burst.start));
-        let duration = *durations.select_nth_unstable(BURST_COUNT - 2).1;
-        // The stations need as long as the access point.
-        let window = interval.saturating_sub(duration + 2 * GUARD_TIME);
-        (window >= duration && self.bursts.iter().all(is_on_time)).then_some(BeaconSchedule {
-            interval,
-            window_start: last.start + duration + GUARD_TIME,
-            window,
-        })
+        let span = last.start - first.start;
+        let beacon = Beacon { interval: span.div_f64(span.div_duration_f64(gaps.min()?).round()), start: first.start };
+        let has_window = 2 * (self.typical_duration + GUARD_TIME) <= beacon.interval;
+        (has_window && self.bursts.iter().all(|burst| beacon.is_on_time(burst)))
+            .then_some(Beacon { start: last.start, ..beacon })
     }
 }
 
@@ -79,13 +116,16 @@ impl BeaconDetector {
 mod tests {
     use super::*;
 
+    fn record_burst(detector: &mut BeaconDetector, start_ms: u64, duration_ms: u64, datagram_count: u64) {
+        for index in 0..datagram_count {
+            detector.record_arrival(Instant(1000 * start_ms + 1000 * duration_ms * index / datagram_count));
+        }
+    }
+
     /// Returns the schedule after 60 ms bursts of `datagram_count` datagrams at the times of `starts_ms`.
     fn detect_schedule(starts_ms: &[u64], datagram_count: u64) -> Option<BeaconSchedule> {
         let mut detector = BeaconDetector::default();
-        for start_ms in starts_ms {
-            let times = (0..datagram_count).map(|index| Instant(1000 * start_ms + 60_000 * index / datagram_count));
-            times.for_each(|time| detector.record_arrival(time));
-        }
+        starts_ms.iter().for_each(|&start_ms| record_burst(&mut detector, start_ms, 60, datagram_count));
         let schedule = detector.get_schedule(detector.current.end);
         assert_eq!(detector.get_schedule(detector.current.end + Duration::from_secs(2)), None);
         schedule
@@ -98,6 +138,33 @@ mod tests {
         let during_burst = Instant(2_450_000);
         assert_eq!(schedule.defer_to_window(during_burst, 0.0), Instant(2_506_000));
         assert_eq!(schedule.defer_to_window(Instant(2_600_000), 0.0), Instant(2_600_000));
+    }
+
+    /// Returns a detector that has heard 60 ms bursts every 205 ms, the last at 2,230 ms.
+    fn create_locked_detector() -> BeaconDetector {
+        let mut detector = BeaconDetector::default();
+        (0..7).for_each(|index| record_burst(&mut detector, 1000 + 205 * index, 60, 60));
+        detector
+    }
+
+    #[test]
+    fn window_starts_after_a_burst_that_is_longer_than_predicted() {
+        let mut detector = create_locked_detector();
+        record_burst(&mut detector, 2435, 80, 80);
+        let now = Instant(2_515_000);
+        assert_eq!(detector.get_schedule(now).unwrap().defer_to_window(now, 0.0), Instant(2_526_000));
+    }
+
+    #[test]
+    fn schedule_outlasts_stretched_and_split_bursts_and_keeps_a_window() {
+        let mut detector = create_locked_detector();
+        for start_ms in (1..20).map(|index| 2230 + 205 * index) {
+            record_burst(&mut detector, start_ms, 110, 60);
+            record_burst(&mut detector, start_ms + 140, 20, 20);
+            let schedule = detector.get_schedule(detector.current.end).unwrap();
+            assert_eq!(schedule.interval, Duration::from_millis(205));
+            assert!(schedule.window >= schedule.interval / 2 - GUARD_TIME);
+        }
     }
 
     #[test]

@@ -378,7 +378,9 @@ impl ChannelEstimator {
         let airtime_s = model.compute_airtime_s(traffic).max(self.pooled_model.compute_airtime_s(traffic));
         let min_airtime_s =
             if self.medium == Medium::Broadcast { MIN_CHARGED_AIRTIME_S * traffic.frame_count } else { 0.0 };
-        (self.slowdown * airtime_s).max(min_airtime_s)
+        // Behind an access point each datagram crosses the air twice, and trains measure only its burst.
+        let copy_count = if self.beacon.is_detected() { 2.0 } else { 1.0 };
+        (copy_count * self.slowdown * airtime_s).max(min_airtime_s)
     }
 
     /// Accounts for a turn's frame of `frame_bytes`, which with its report and fragmentation took the `plaintexts`.
@@ -501,7 +503,10 @@ impl ChannelEstimator {
         };
         let share = self.shares.service.total;
         let is_copied = destination == Destination::Broadcast && self.medium != Medium::Broadcast;
+        let end = now + Duration::from_secs_f64(TRAIN_AIRTIME_S);
+        let meets_burst = self.get_beacon_schedule(now).is_some_and(|beacon| beacon.defer_to_window(end, 0.0) > end);
         if is_copied
+            || meets_burst
             || !self.is_voter
             || !self.flood.flooders().is_empty()
             || self.neighbors.len() == 0
