@@ -1,7 +1,8 @@
 //! Predicts the order in which voters create their next events, so that no slot waits for a later event.
 //!
 //! Timestamps are too coarse for this, and clocks are not synchronized. Instead, an event's creation time is
-//! estimated as the mean of its parents' times plus a delay that is common to all voters. The result affects only
+//! estimated as the mean of its parents' times plus a delay that is common to all voters. Old parents make it look early,
+//! which delays all later slots, so it counts as later if the events that cite it show that. The result affects only
 //! latency, but all nodes must compute the same one, so it uses only ordered events and integer arithmetic.
 
 use std::collections::BTreeMap;
@@ -27,6 +28,9 @@ const MAX_SMOOTHED_ERROR: i64 = PERIOD * 5 / 8;
 /// Offsets are relative to their median. A lower one belongs to a voter that lags and so cites old parents. The time of
 /// its next event is unknown, so it ranks as late.
 const MIN_PLAUSIBLE_OFFSET: i64 = -PERIOD * 7 / 8;
+
+/// With fewer citations of a voter, one of them would set their lower quartile.
+const MIN_CITATION_COUNT: usize = 4;
 
 fn list_offsets(scope: &Scope, state: &OrderingState) -> Vec<Option<i64>> {
     scope.voter_ids.iter().map(|id| state.turn_offsets.get(id).map(|&offset| i64::from(offset))).collect()
@@ -70,6 +74,31 @@ impl Predictor<'_> {
         let (sum, count) = times.fold((0, 0), |(sum, count), time| (sum + time, count + 1));
         i64::checked_div(sum, count)
     }
+
+    /// Returns, for each voter that enough of `events` cite, how much later than other voters' its events are cited.
+    ///
+    /// A voter's delay is the lower quartile of the predicted times from its event to a citing one. Lagging and dishonest
+    /// voters cite old events, and would move a median.
+    fn compute_citation_errors(&self, events: &[Option<Arc<Event>>]) -> Vec<Option<i64>> {
+        let mut delays = vec![Vec::new(); self.offsets.len()];
+        for event in events.iter().flatten() {
+            let Some(time) = self.predict_time(event.id()) else { continue };
+            for parent in event.body().parents.iter().filter(|parent| parent.id.voter != event.id().voter) {
+                if let Some((voter, parent_time)) =
+                    self.scope.find_voter(parent.id.voter).zip(self.predict_time(parent.id))
+                {
+                    delays[voter].push(time - parent_time);
+                }
+            }
+        }
+        let compute_quartile = |mut delays: Vec<i64>| {
+            let index = delays.len() / 4;
+            (delays.len() >= MIN_CITATION_COUNT).then(|| *delays.select_nth_unstable(index).1)
+        };
+        let quartiles = Vec::from_iter(delays.into_iter().map(compute_quartile));
+        let typical_delay = compute_median(quartiles.iter().flatten().copied());
+        quartiles.into_iter().map(|delay| Some(delay? - typical_delay)).collect()
+    }
 }
 
 fn compute_median(values: impl Iterator<Item = i64>) -> i64 {
@@ -96,6 +125,9 @@ pub(crate) fn estimate_turn_offsets(
     let delay =
         compute_median(samples.iter().filter_map(|&(_, predicted, parent_time)| Some(predicted? - parent_time?)));
 
+    let citation_errors =
+        predictor.compute_citation_errors(if version >= GroupVersion::V5 { frontier_events } else { &[] });
+
     let mut offsets = predictor.offsets;
     let has_quorum = offsets.iter().flatten().count() >= scope.quorum;
     for (voter, predicted, parent_time) in samples {
@@ -106,8 +138,9 @@ pub(crate) fn estimate_turn_offsets(
         let observed = parent_time.map(|time| time + delay).or(predicted).unwrap_or(PERIOD);
         let predicted = predicted.unwrap_or(observed);
         let error = observed - predicted;
-        offsets[voter] =
-            Some(if error > MAX_SMOOTHED_ERROR { observed } else { predicted + error / SMOOTHING_DIVISOR });
+        // Citations never lower the estimate, so other voters cannot move a slot ahead of its candidate.
+        let correction = citation_errors[voter].unwrap_or(error).max(error) / SMOOTHING_DIVISOR;
+        offsets[voter] = Some(if error > MAX_SMOOTHED_ERROR { observed } else { predicted + correction });
     }
     for voter in empty_slots.iter() {
         offsets[voter] = None;

@@ -1,6 +1,6 @@
 //! Tests of the creation rule and of parent selection.
 
-use huddle_types::VoterId;
+use huddle_types::{EventRef, GroupVersion, VoterId};
 
 use crate::network::{Network, build_payload};
 use crate::support::{Membership, Node, build_body, build_event};
@@ -134,6 +134,33 @@ fn a_voter_that_cites_nobody_gets_no_slot_back() {
     let node = run_rotation_with_withholder(10..16);
     let (state, withholder) = (node.consensus.state(), VoterId(3));
     assert!(state.frontier[&withholder] > 20 && !state.turn_offsets.contains_key(&withholder), "{state:?}");
+}
+
+/// Runs a rotation of 40 voters with a link delay of 12 turns, in which voter 20 lags by 16 more. Returns the offsets.
+fn estimate_offsets_with_lagging_voter(version: GroupVersion) -> Vec<i16> {
+    let mut node = Node::new(Membership::new(40));
+    node.consensus = node.consensus.with_version(version);
+    let mut events: Vec<EventRef> = Vec::new();
+    for turn in 0..40 * 60_usize {
+        let end = turn.saturating_sub(if turn % 40 == 20 { 28 } else { 12 });
+        let self_parent = turn.checked_sub(40).map(|index| events[index]);
+        let voter = (turn % 40) as u32;
+        let others = events[end.saturating_sub(12)..end].iter().filter(|parent| parent.id.voter.0 != voter);
+        let event = build_event(build_body(voter, others.copied().chain(self_parent).collect()));
+        events.push(event.to_ref());
+        node.receive_event(&event);
+    }
+    node.consensus.state().turn_offsets.values().copied().collect()
+}
+
+#[test]
+fn old_parents_do_not_move_a_slot_ahead_of_its_candidate_from_version_5_on() {
+    for (version, expected_lead) in [(GroupVersion::V4, 12..20), (GroupVersion::V5, -3..3)] {
+        let offsets = estimate_offsets_with_lagging_voter(version);
+        let lead_turn_count = (offsets[19] + 1024 / 40 - offsets[20]).rem_euclid(1024) / (1024 / 40);
+        let lead_turn_count = (lead_turn_count + 20) % 40 - 20;
+        assert!(expected_lead.contains(&lead_turn_count), "{version:?}: {lead_turn_count} turns in {offsets:?}");
+    }
 }
 
 #[test]
