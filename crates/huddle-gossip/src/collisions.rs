@@ -12,8 +12,9 @@ const MIN_CONTENDED_FRACTION: f64 = 0.002;
 const LONG_TERM_TURN_COUNT: f64 = 4096.0;
 /// With a longer interval at most one turn waits for a full datagram at 1 Mbit/s.
 const MAX_CONTENDED_INTERVAL: Duration = Duration::from_millis(12);
-/// A voter in a fade also repeats needlessly.
-const TOLERATED_NEEDLESS_FRACTION: f64 = 0.06;
+/// A voter in a fade also repeats needlessly, and every second copy counts. So chance alone often puts three repetitions
+/// into the averaged turns, whereas a queue makes every voter repeat.
+const TOLERATED_NEEDLESS_FRACTION: f64 = 0.15;
 /// A repetition that collides too arrives so late that the votes on its slot split, which delays a block by two periods.
 pub(crate) const REPETITION_COPY_COUNT: usize = 2;
 

@@ -53,6 +53,11 @@ impl Neighborhood {
         }
     }
 
+    /// Returns when a turn of `peer` last arrived, whether or not its event was readable.
+    pub fn get_turn_time(&mut self, now: Instant, peer: PeerId) -> Option<Instant> {
+        self.neighbors.get_or_insert(now, peer).turn_at
+    }
+
     pub fn record_own_turn_frame(&mut self, has_event: bool, airtime_bytes: f64, pacer: &Pacer) {
         if has_event {
             let pending_bytes = std::mem::take(&mut self.own_pending_bytes);

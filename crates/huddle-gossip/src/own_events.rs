@@ -110,6 +110,12 @@ impl OwnEvents {
         }
     }
 
+    /// Records a neighbor's new event, not yet verified, that has an own event as a parent. Repair data covers only a
+    /// range of a large roster, so omissions count only while no such event comes between them.
+    pub fn record_unverified_citation(&mut self) {
+        self.uncited.iter_mut().for_each(|event| event.omitting_peers.clear());
+    }
+
     /// Returns an event that has collided, and counts its repetition.
     pub fn take_collided_event(&mut self, now: Instant) -> Option<EventId> {
         self.take_event(now, UncitedEvent::has_collided)
@@ -126,5 +132,25 @@ impl OwnEvents {
         (event.sent_at, event.omitting_peers) = (now, BTreeSet::new());
         event.repeat_allowance -= 1;
         Some(event.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::VoterId;
+
+    use super::*;
+
+    #[test]
+    fn only_omissions_since_the_last_unverified_citation_reveal_a_collision() {
+        let (mut own_events, id) = (OwnEvents::default(), EventId { voter: VoterId(0), sequence: 1 });
+        own_events.record_event(Instant(0), id);
+        let now = Instant(0) + 2 * INITIAL_ROUND_TRIP;
+        (0..3).for_each(|peer| own_events.record_coverage(now, PeerId(peer), |_| false));
+        own_events.record_unverified_citation();
+        (3..6).for_each(|peer| own_events.record_coverage(now, PeerId(peer), |_| false));
+        assert_eq!(own_events.take_collided_event(now), None);
+        own_events.record_coverage(now, PeerId(6), |_| false);
+        assert_eq!(own_events.take_collided_event(now), Some(id));
     }
 }

@@ -13,16 +13,18 @@ fn start_line(member_count: u32, hop_count: u32) -> Network {
 #[test]
 #[should_panic(expected = "bug 1171")]
 fn relays_alone_carry_events_along_a_lossless_line() {
-    let mut network = start_network(24, RadioConfig { hop_count: 4, loss: 0.0, ..RadioConfig::default() });
-    network.run_for(10 * SECOND);
-    for member in &mut network.members {
-        member.tamper = Some(|frame| {
-            frame.repair = None;
-            frame.sections.retain(|section| !matches!(section, Section::Pull(_)));
-        });
+    for seed in 1..=16 {
+        let mut network = Network::new(24, RadioConfig { hop_count: 4, loss: 0.0, ..RadioConfig::default() }, seed);
+        network.run_for(11 * SECOND);
+        for member in &mut network.members {
+            member.tamper = Some(|frame| {
+                frame.repair = None;
+                frame.sections.retain(|section| !matches!(section, Section::Pull(_)));
+            });
+        }
+        network.run_for(5 * SECOND);
+        attribute_unordered_events("bug 1171", || assert_convergence(&mut network, 4 * SECOND));
     }
-    network.run_for(5 * SECOND);
-    attribute_unordered_events("bug 1171", || assert_convergence(&mut network, 4 * SECOND));
 }
 
 #[test]

@@ -29,7 +29,11 @@ fn events_reach_every_member_over_direct_links() {
 #[should_panic(expected = "bug 1170")]
 fn events_reach_every_member_over_a_shared_unicast_channel() {
     attribute_unordered_events("bug 1170", || {
-        assert_steady_state(&mut start_network(8, create_config(Medium::SharedUnicast, 0)), 3);
+        for seed in 1..=24 {
+            let mut network = Network::new(8, create_config(Medium::SharedUnicast, 0), seed);
+            network.run_for(SECOND);
+            assert_steady_state(&mut network, 3);
+        }
     });
 }
 
