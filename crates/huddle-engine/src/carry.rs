@@ -1,5 +1,8 @@
 //! Both ends of carrying: a voter's queue of items, and a non-voter's schedule of requests.
 
+pub(crate) mod holding;
+pub(crate) mod requests;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;

@@ -14,6 +14,7 @@ mod clock_correction;
 mod commit_pipeline;
 mod config;
 mod context;
+mod creator;
 mod debts;
 mod dormancy;
 mod engine;
@@ -53,6 +54,7 @@ mod ticket_returns;
 mod ticket_store;
 mod till;
 mod unordered;
+mod vendor;
 mod view;
 
 pub use config::{Config, GroupSettings, NewGroup};

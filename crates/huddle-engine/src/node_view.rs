@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger, MAX_CLOCK_LEAD_S, get_refunded_total};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
-    Account, AccountId, Amount, Instant, LogRecord, Nonce, Operation, Position, PublicKey, Purpose, SecretKey,
-    Sequence, TimestampMs, TopUp, Verifier, Voter, VoterId,
+    Account, AccountId, Amount, EventId, EventRef, Instant, LogRecord, Nonce, Operation, Position, PublicKey, Purpose,
+    SecretKey, Sequence, TimestampMs, TopUp, Verifier, Voter, VoterId,
 };
 
 use crate::clock::WallClock;
@@ -42,6 +42,8 @@ pub(crate) struct NodeStatus {
     pub is_verified: bool,
     /// Whether another store of this key has asked for the vote.
     pub is_replaced: bool,
+    /// Whether the ledger has a change that only the end of a block completes.
+    pub needs_blocks: bool,
     /// The length of the log that is durable and visible to clients.
     pub reported_length: Position,
 }
@@ -104,6 +106,35 @@ impl<'a> NodeView<'a> {
     pub fn has_voter_claim(&self) -> bool {
         let membership = self.ledger.find_account_id(&self.key).map(|account| self.ledger.get_membership(account));
         membership.is_some_and(|membership| membership.voter.is_some() || membership.is_resuming)
+    }
+
+    pub fn get_last_event(&self, voter: VoterId) -> Option<EventRef> {
+        self.local.last_event.filter(|event| event.id.voter == voter)
+    }
+
+    /// Returns the id of the last event that this node signed as `voter`, with sequence 0 if there is none.
+    pub fn get_last_event_id(&self, voter: VoterId) -> EventId {
+        self.get_last_event(voter).map_or(EventId { voter, sequence: 0 }, |event| event.id)
+    }
+
+    /// Returns whether this device is the only member of a stall, so that its events have no receiver.
+    pub fn holds_only_copy(&self) -> bool {
+        self.ledger.genesis().accepts_sale_requests()
+            && self.status.voter.is_some()
+            && self.ledger.roster().voters.len() == 1
+            && self.ledger.iter_accounts().all(|account| account.key == self.key || !account.is_open())
+    }
+
+    /// Returns the group's clock by this device's wall clock, if it is a voter.
+    pub fn read_voter_clock_s(&self) -> Option<i64> {
+        let voter = self.ledger.roster().find_voter_by_key(&self.key)?;
+        Some(self.ledger.get_voter_clock_s(voter.account, self.get_wall_time_ms()))
+    }
+
+    /// Returns the id of this voter's next event.
+    pub fn get_next_event_id(&self) -> Option<EventId> {
+        let voter = self.status.signing_voter?;
+        Some(EventId { voter, sequence: self.get_last_event_id(voter).sequence + 1 })
     }
 
     pub fn get_vendor_key(&self) -> Option<PublicKey> {

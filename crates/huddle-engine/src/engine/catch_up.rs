@@ -16,7 +16,8 @@ use crate::evidence::conflicts::{
 };
 use crate::handover::{Leaver, confirm_late_handover, save_leave_time};
 use crate::log_replication::LogReplication;
-use crate::membership::requests::{self, RequestOrigin};
+use crate::membership::requests;
+use crate::membership::requests::RequestOrigin;
 use crate::message::{Message, ReplicationMessage};
 use crate::missed_records::{find_fetched_missed_range, read_missed_batch};
 use crate::node_view::NodeView;
@@ -77,7 +78,7 @@ impl Engine {
         self.handle_open_group_traffic();
         self.gossip.handle_frame(arrival_time, peer, frame);
         self.catch_up.handle_frame(self.now, peer, self.gossip.hears_few_voters());
-        self.creator.is_rule_stale = true;
+        self.creator.mark_stale();
     }
 
     pub(super) fn run_catch_up(&mut self) -> StoreResult<()> {
@@ -111,7 +112,9 @@ impl Engine {
         while let Some(output) = self.catch_up.poll_output() {
             match output {
                 Output::Message(recipient, message) => self.send_catch_up_message(recipient, message),
-                Output::CheckpointNeeded if self.creator.voter.is_some() => self.submit_item(Item::RequestCheckpoint),
+                Output::CheckpointNeeded if self.creator.get_voter().is_some() => {
+                    self.submit_item(Item::RequestCheckpoint)
+                }
                 Output::CheckpointNeeded => {}
                 Output::Fetched => self.commits.request_shared_sync(self.now),
                 Output::Restored(ledger, certified, chain) => {
@@ -125,7 +128,7 @@ impl Engine {
                 }
                 Output::Close { log_length } => {
                     self.freshness.set_claimed_length(log_length);
-                    self.creator.is_rule_stale = true;
+                    self.creator.mark_stale();
                 }
                 Output::RevivalProof(_) => self.submissions.mark_stale(),
                 Output::Conflict(conflict) => {
@@ -177,7 +180,7 @@ impl Engine {
         self.replay_journal()?;
         self.order_received_events()?;
         self.verify_own_sequence();
-        if self.creator.voter.is_none() {
+        if self.creator.get_voter().is_none() {
             // A timer that expired during the absence may have queued it, and it would start a checkpoint after the resume.
             self.items.remove_item(&Item::RequestCheckpoint);
         }

@@ -3,24 +3,19 @@
 use std::borrow::Cow;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{
-    Account, AccountId, Height, Instant, Item, LogRecord, Nonce, Position, Sequence, TimestampMs, VoterId,
-};
+use huddle_types::{Account, AccountId, Instant, Item, LogRecord, Position, Sequence, TimestampMs, VoterId};
 
 use super::hook::get_hook;
 use super::{Engine, Hook, HookContext};
-use crate::carry::HeldItem;
 use crate::chain_wait::awaits_certificate_chain;
 use crate::context::{Effect, Outputs};
 use crate::evidence::conflicts::CONFLICT_MESSAGE;
-use crate::message::PrerequisiteRequest;
 use crate::node_view::{NodeStatus, NodeView};
 use crate::outbox::ChainHead;
 use crate::planner::{Planner, PlannerInputs};
 use crate::purchase_clock::QuorumSignals;
 use crate::reader::GroupReader;
 use crate::submissions::OutboxEditor;
-use crate::submissions::prerequisites::{accept_prerequisites, prepare_revival};
 use crate::{EntryView, HeldTicket, Result};
 
 /// Evaluates `$body` with a [`Context`](crate::context::Context), and then applies its outputs. Unlike a method, it borrows
@@ -63,7 +58,9 @@ macro_rules! build_planner_inputs {
 macro_rules! build_quorum_signals {
     ($engine:ident) => {
         $crate::purchase_clock::QuorumSignals {
-            is_receiving: $engine.is_quorum_receiving(),
+            is_receiving: $engine
+                .creator
+                .is_quorum_receiving($engine.node(), $crate::carry::requests::get_carrier_delay(&$engine.gossip)),
             is_busy: $engine.consensus.has_unordered_payload(),
             gossip: &$engine.gossip,
         }
@@ -75,7 +72,7 @@ impl Engine {
     pub(super) fn get_node_status(&self) -> NodeStatus {
         NodeStatus {
             is_radio_on: self.is_radio_on(),
-            voter: self.creator.voter,
+            voter: self.creator.get_voter(),
             signing_voter: self.get_signing_voter(),
             is_ready: self.freshness.is_ready(),
             is_fresh: self.freshness.is_fresh(),
@@ -85,6 +82,7 @@ impl Engine {
             is_restored: self.signer.is_restored,
             is_verified: self.signer.is_verified(),
             is_replaced: self.signer.is_replaced(),
+            needs_blocks: self.order.needs_blocks,
             reported_length: self.report.head.length,
         }
     }
@@ -147,7 +145,7 @@ impl Engine {
                 Effect::VoterIdsChanged => self.apply_roster(),
                 Effect::SaltedEntry(operation) => self.freshness.record_salted_entry(operation),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
-                Effect::CreationRuleStale => self.creator.is_rule_stale = true,
+                Effect::CreationRuleStale => self.creator.mark_stale(),
                 Effect::ExposeVoter(voter) => self.consensus.expose_voter(voter),
                 Effect::HaltForConflict => self.halt("conflicting_certificates", CONFLICT_MESSAGE.to_owned()),
                 Effect::ResetCarrySchedule => self.carry_schedule = Default::default(),
@@ -159,7 +157,7 @@ impl Engine {
     /// Asks for a checkpoint, unless one that covers `position` has started or was requested.
     pub(super) fn request_checkpoint(&mut self, position: Position) {
         let covered_length = self.ledger.get_checkpointed_length().max(self.requested_checkpoint_length);
-        if position >= covered_length && self.creator.voter.is_some() {
+        if position >= covered_length && self.creator.get_voter().is_some() {
             self.requested_checkpoint_length = self.ledger.log().length().max(1);
             self.submit_item(Item::RequestCheckpoint);
         }
@@ -206,10 +204,6 @@ impl Engine {
         self.node().check_not_archive()
     }
 
-    pub(super) fn get_own_account(&self) -> Option<&Account> {
-        self.node().get_own_account()
-    }
-
     pub(super) fn has_ledger(&self) -> bool {
         self.node().has_ledger()
     }
@@ -220,10 +214,6 @@ impl Engine {
 
     pub(super) fn is_account_closed(&self) -> bool {
         self.node().is_account_closed()
-    }
-
-    pub(super) fn get_final_nonce(&self) -> Nonce {
-        self.node().get_final_nonce()
     }
 
     pub(super) fn get_chain_head(&self) -> ChainHead {
@@ -290,14 +280,6 @@ impl Engine {
         with_context!(self, |context| self.submissions.request_revival(context, account))
     }
 
-    pub(super) fn prepare_revival(&mut self, account: AccountId, height: Height) -> StoreResult<Vec<Item>> {
-        with_context!(self, |context| prepare_revival(context, account, height))
-    }
-
-    pub(super) fn accept_prerequisites(&mut self, request: &PrerequisiteRequest) -> StoreResult<Vec<Item>> {
-        with_context!(self, |context| accept_prerequisites(context, request))
-    }
-
     pub(super) fn edit_outbox<T>(&mut self, edit: impl FnOnce(&mut OutboxEditor) -> T) -> T {
         // Only a refused request needs it, and it takes linear time.
         let voter_heard_at = self.outbox.iter_unassigned().next().and_then(|_| self.get_roster_last_heard());
@@ -309,10 +291,6 @@ impl Engine {
 
     pub(super) fn get_quorum_signals(&self) -> QuorumSignals<'_> {
         build_quorum_signals!(self)
-    }
-
-    pub(super) fn awaits_quorum(&self, held: &HeldItem) -> bool {
-        self.purchases.awaits_quorum(self.node(), self.get_quorum_signals(), held)
     }
 
     pub(super) fn is_quorum_present(&self) -> bool {

@@ -2,18 +2,18 @@
 
 use huddle_link::Sender;
 use huddle_types::{
-    Admission, Instant, Invite, InviteSecret, Join, KeySeed, Name, Operation, RosterPin, Voter, VoterId, codec,
+    Admission, Instant, Invite, InviteSecret, Join, KeySeed, Name, Operation, RosterPin, VoterId, codec,
 };
 use rand::RngExt;
 
 use super::Engine;
 use crate::handover::Handover;
-use crate::membership::requests::{self, RequestOrigin, Target};
-use crate::membership::{self, JoinState, PhaseInputs, VoteSignals};
+use crate::membership::requests::{RequestOrigin, Target};
+use crate::membership::{JoinState, PhaseInputs, VoteSignals, requests};
 use crate::message::Beacon;
 use crate::monitor::{Attendance, answer_ping, compute_quorum_shortfall};
 use crate::node_view::NodeView;
-use crate::{Error, Phase, Result};
+use crate::{Error, Phase, Result, membership};
 
 impl Engine {
     /// Signs a single-use invite. Only a host may call it.
@@ -297,7 +297,7 @@ impl Engine {
         let is_needed_awake = self.membership.is_sleep_requested()
             && (self.needs_notice()
                 || self.ticket_blocks.has_unordered_block(self.node())
-                || self.creator.voter.is_some() && !self.order.is_idle(&self.consensus));
+                || self.creator.get_voter().is_some() && !self.order.is_idle(&self.consensus));
         let inputs =
             PhaseInputs { is_restoring_log: self.is_restoring_log(), is_follower: self.is_follower(), is_needed_awake };
         with_context!(self, |context| self.membership.compute_running_phase(context, &self.outbox, &inputs))
@@ -362,10 +362,6 @@ impl Engine {
     pub(super) fn handle_ping(&mut self, sender: Sender, voter: VoterId) {
         with_context!(self, |context| answer_ping(context, sender, voter));
         with_context!(self, |context| self.replacement.relay_ping(context, sender, voter));
-    }
-
-    pub(super) fn get_last_heard(&self, voter: &Voter) -> Option<Instant> {
-        self.monitor.get_last_heard(&self.gossip, voter)
     }
 
     pub(super) fn get_roster_last_heard(&self) -> Option<Instant> {

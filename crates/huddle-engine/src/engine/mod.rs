@@ -3,17 +3,13 @@
 #[macro_use]
 mod contexts;
 
-mod admission;
-mod carrying;
 mod catch_up;
 mod creation;
-mod customer;
 mod hook;
 mod membership;
 mod ordering;
 mod queries;
 mod recovery;
-mod stall;
 mod start;
 mod submissions;
 
@@ -40,6 +36,7 @@ use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
 use crate::clock_correction::ClockCorrection;
 use crate::commit_pipeline::{CommitPipeline, DurableState};
+use crate::creator::EventCreator;
 use crate::dormancy::Dormancy;
 use crate::event_intake::EventIntake;
 use crate::evidence::Evidence;
@@ -115,7 +112,7 @@ pub struct Engine {
     beacons: Beacons,
     pauses: PauseDetector,
     handover: Handover,
-    creator: creation::Creator,
+    creator: EventCreator,
     dormancy: Dormancy,
     evidence: Evidence,
     stall_listing: StallListing,
@@ -363,7 +360,7 @@ impl Engine {
         if self.commits.is_running() || !self.check_timer(self.commits.get_sync_time()) {
             return Ok(());
         }
-        let takes_turns = self.creator.voter.is_some() && self.is_radio_on();
+        let takes_turns = self.creator.get_voter().is_some() && self.is_radio_on();
         let deadline =
             self.commits.find_sharing_deadline(self.now, |time| takes_turns && self.gossip.is_turn_due(time));
         if deadline.is_some() && !self.check_timer(deadline) {
@@ -565,7 +562,7 @@ impl Engine {
         if is_finished || self.dormancy.is_dormant() {
             return;
         }
-        let has_audience = !self.holds_only_copy() || self.link.count_members() > 1;
+        let has_audience = !self.node().holds_only_copy() || self.link.count_members() > 1;
         while let Some(frame) = self.gossip.poll_frame(self.now, |class| self.link.get_grant_time(class)) {
             let OutgoingFrame { class, destination, bytes } = frame;
             if has_audience

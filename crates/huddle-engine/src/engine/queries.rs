@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_ledger::DrawIndex;
 use huddle_types::{
     AccountId, Amount, DoubleDrawProof, EntryOrigin, Genesis, GroupId, GroupKey, Instant, Position, PublicKey,
-    TicketRevocation, Voter,
+    TicketRevocation, VendorIdentity, Voter,
 };
 
 use super::Engine;
+use crate::creator::needs_event;
 use crate::evidence::conflicts::read_conflict_proof;
 use crate::membership::requests;
 use crate::monitor::compute_quorum_shortfall;
@@ -18,6 +19,7 @@ use crate::reader::diagnostics::{collect_metrics, list_recent_events};
 use crate::reader::lost_stores::compute_fingerprints;
 use crate::statements::{Journal, StatementBuilder, replay_durable_journal};
 use crate::unordered::iter_carried_joins;
+use crate::vendor::read_vendor_identity;
 use crate::{
     AccountLabel, AccountList, Balance, DebtReport, EntryPage, EntryView, Error, EventView, ForkProofView, LogHead,
     MemberView, Metrics, PageQuery, PaymentRequestView, PendingJoin, Phase, Request, Result, StatementView, Status,
@@ -49,7 +51,8 @@ impl Engine {
         let missing_voters = if self.is_archive() {
             Vec::new()
         } else {
-            self.get_attendance(now).list_unavailable_voters(|voter| self.needs_event(voter, false))
+            self.get_attendance(now)
+                .list_unavailable_voters(|voter| needs_event(self.node(), &self.consensus, voter, false))
         };
         let build_label = |voter: &Voter| {
             let name = self.ledger.get_account(voter.account).map(|account| account.name.to_string());
@@ -73,7 +76,7 @@ impl Engine {
             missing_entry_count: self.replication.get_log_gaps().iter().map(|gap| gap.end - gap.start).sum(),
             is_restoring_log: self.is_restoring_log(),
             has_unconfirmed_copy: self.has_unconfirmed_copy(),
-            holds_only_copy: self.holds_only_copy(),
+            holds_only_copy: self.node().holds_only_copy(),
             new_id_prefix: self.compute_new_id_prefix().filter(|_| !self.is_archive()),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
@@ -413,5 +416,25 @@ impl Engine {
     /// Returns one fork proof for each key that this node knows to have forked.
     pub fn list_fork_proofs(&self) -> Vec<ForkProofView> {
         self.evidence.list_fork_proofs(self.node())
+    }
+
+    /// Returns whether this device can submit nothing more. After a dissolution that is so before the phase shows it.
+    pub fn has_ended(&self) -> bool {
+        self.check_can_submit().is_err()
+    }
+
+    /// Returns the issuer of this group, if it is a stall of whose staff this device is or was.
+    pub fn get_own_stall_issuer(&self) -> Option<PublicKey> {
+        let genesis = self.ledger.genesis();
+        (genesis.get_takings_account().is_some() && !self.is_customer()).then_some(genesis.issuer)
+    }
+
+    pub(super) fn is_stall_staff(&self) -> bool {
+        self.get_own_stall_issuer().is_some()
+    }
+
+    /// Returns the identity with which this stall was opened, if this device is one of its staff.
+    pub fn get_vendor_identity(&self) -> Result<Option<VendorIdentity>> {
+        read_vendor_identity(self.node())
     }
 }

@@ -8,7 +8,7 @@ use huddle_store::Result as StoreResult;
 use huddle_types::{Event, EventId, Instant, Nonce, Operation, Position, PublicKey, Signature, VoterId};
 
 use super::Engine;
-use crate::freshness::{Barrier, Pause, find_next_event};
+use crate::freshness::{Barrier, Pause};
 use crate::membership::requests::record_restore;
 use crate::outbox::SubmissionIndex;
 use crate::signer::counter::{StoreCheck, find_redone_end_nonce};
@@ -39,9 +39,9 @@ impl Engine {
     /// A voter syncs only once it hears the group running. If the whole group has restarted, no member is ahead, and the
     /// syncs would only take the airtime of the turns.
     pub(super) fn start_recovery_after_restart(&mut self) {
-        let Some(voter) = self.creator.voter else { return self.start_recovery() };
+        let Some(voter) = self.creator.get_voter() else { return self.start_recovery() };
         with_context!(self, |context| self.freshness.start_recovery(context));
-        self.gossip.repeat_own_turns(self.now, self.get_last_event_id(voter));
+        self.gossip.repeat_own_turns(self.now, self.node().get_last_event_id(voter));
     }
 
     /// Moves the engine's time to `now`, and handles a pause since the last step.
@@ -82,15 +82,11 @@ impl Engine {
         // An inviter can pin an invented roster that assigns an id under which this key has signed in the real group.
         let is_roster_proven = self.local.last_event.is_some() || !self.awaits_certificate_chain();
         let can_sign = is_roster_proven && self.freshness.is_ready() && self.signer.get_pledge().is_none();
-        self.creator.voter.filter(|_| can_sign)
+        self.creator.get_voter().filter(|_| can_sign)
     }
 
     pub(super) fn is_sole_voter(&self) -> bool {
         self.node().is_sole_voter()
-    }
-
-    pub(super) fn create_barrier(&self) -> Option<EventId> {
-        find_next_event(self.node())
     }
 
     pub(super) fn is_idle_customer(&self) -> bool {
@@ -98,7 +94,7 @@ impl Engine {
     }
 
     pub(super) fn verify_own_sequence(&mut self) {
-        if let Some(voter) = self.creator.voter {
+        if let Some(voter) = self.creator.get_voter() {
             self.check_for_unknown_own_event(EventId { voter, sequence: self.get_ordered_sequence(voter) });
         }
     }
@@ -151,7 +147,7 @@ impl Engine {
     /// event of its own accord. The store may be a copy that is only being checked, and an event would outdate the original.
     pub(super) fn is_idle_sole_voter(&self) -> bool {
         self.is_idle_since_start
-            && self.creator.voter.is_some()
+            && self.creator.get_voter().is_some()
             && self.ledger.roster().voters.len() == 1
             && self.items.is_empty()
             && self.outbox.list_indices().is_empty()
@@ -188,7 +184,7 @@ impl Engine {
 
     /// Gives up this node's voter id if the authentic event `id` shows that the counter was rolled back with the store.
     pub(super) fn check_for_unknown_own_event(&mut self, id: EventId) {
-        if self.creator.voter == Some(id.voter) && id > self.get_last_event_id(id.voter) {
+        if self.creator.get_voter() == Some(id.voter) && id > self.node().get_last_event_id(id.voter) {
             tracing::warn!(?id, "the store lacks an event that this key signed; it needs a new voter id");
             self.increment_counter("abandoned_voter_ids");
             self.signer.abandon_counter();

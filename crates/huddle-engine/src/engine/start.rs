@@ -148,7 +148,7 @@ impl Engine {
     fn load_report(&mut self) -> Result<()> {
         let Some(saved) = self.report.load_state(&self.store)? else { return Ok(()) };
         // Such a node needs no proof of being current, and may not turn its radio on.
-        if self.ledger.is_dissolved() || self.is_account_closed() && self.creator.voter.is_none() {
+        if self.ledger.is_dissolved() || self.is_account_closed() && self.creator.get_voter().is_none() {
             return Ok(());
         }
         let withheld_range = saved.get_log_length()..self.ledger.log().length();

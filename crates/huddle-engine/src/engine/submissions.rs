@@ -6,20 +6,29 @@ use std::sync::Arc;
 use huddle_ledger::{Ledger, PrepareError};
 use huddle_link::MemberId;
 use huddle_store::Result as StoreResult;
-use huddle_types::{DoubleDrawProof, Instant, Item, LogRecord, Position, PublicKey, Rejection, TicketRevocation};
+use huddle_types::{
+    Amount, DoubleDrawProof, Instant, Item, LogRecord, Position, Price, PublicKey, Rejection, TicketRevocation,
+};
+use rand::RngExt;
 
 use super::Engine;
+use crate::carry::requests::get_carrier_delay;
 use crate::clock::WallClock;
 use crate::clock_correction::has_deadlines;
 use crate::freshness::check_event_ordered;
+use crate::late_sales::{LateSales, Role, State};
 use crate::membership::requests::drop_superseded_request;
 use crate::message::ClockReply;
 use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
 use crate::pending_pool::exchange::ExchangeInputs;
+use crate::planner::check_amount;
+use crate::reader::sales::build_late_refund_id;
 use crate::submissions::{Attempt, DeferredRequests};
 use crate::ticket_blocks::list_replaced_tickets;
 use crate::ticket_returns::DueReturn;
-use crate::{Error, FailureStore, Phase, Request, Result, SubmissionId, SubmissionView, TicketStore};
+use crate::{
+    EntryView, Error, ErrorClass, FailureStore, Phase, Request, Result, SubmissionId, SubmissionView, TicketStore,
+};
 
 impl Engine {
     /// Stores `request` durably and queues it for ordering, also before the node has caught up. Repeating an `id` with
@@ -142,7 +151,7 @@ impl Engine {
                 self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
             }
             self.queue_resume();
-            if self.freshness.is_fresh() && self.creator.voter.is_none() {
+            if self.freshness.is_fresh() && self.creator.get_voter().is_none() {
                 self.queue_barrier();
             }
             self.edit_outbox(|editor| editor.void_unknown_draws());
@@ -159,9 +168,11 @@ impl Engine {
         if archived_account.is_none() && self.is_account_closed() && self.node().is_unfenced_backup() {
             self.queue_barrier();
         }
-        self.creator.is_rule_stale |= *self.submissions.get_prerequisites() != earlier_prerequisites;
+        if *self.submissions.get_prerequisites() != earlier_prerequisites {
+            self.creator.mark_stale();
+        }
         if self.outbox.has_changes() {
-            self.creator.is_rule_stale = true;
+            self.creator.mark_stale();
             self.commits.request_shared_sync(self.now);
         }
         Ok(())
@@ -352,7 +363,7 @@ impl Engine {
     }
 
     pub(super) fn query_group_clock(&mut self) {
-        let (signals, delay) = (build_quorum_signals!(self), self.get_carrier_delay());
+        let (signals, delay) = (build_quorum_signals!(self), get_carrier_delay(&self.gossip));
         let held_items = self.items.iter_due_items();
         with_context!(self, |context| self.purchases.send_query(context, signals, &self.outbox, held_items, delay));
     }
@@ -367,12 +378,12 @@ impl Engine {
     /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
         let (clock, has_deadlines, next_event) =
-            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.create_barrier());
+            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.node().get_next_event_id());
         self.has_input |= self.clock_correction.set_clock(&mut self.wall_clock, clock, has_deadlines, next_event);
     }
 
     pub(super) fn announce_own_clock(&mut self) {
-        let (is_idle, next_event) = (self.is_idle_sole_voter(), self.create_barrier());
+        let (is_idle, next_event) = (self.is_idle_sole_voter(), self.node().get_next_event_id());
         let barrier = with_context!(self, |context| self.clock_correction.announce_own_clock(
             context,
             &mut self.wall_clock,
@@ -392,7 +403,7 @@ impl Engine {
                 link: &self.link,
                 medium: self.medium,
                 period: self.gossip.get_period(),
-                carrier_delay: self.get_carrier_delay(),
+                carrier_delay: get_carrier_delay(&self.gossip),
                 lacks_quorum: self.progress.is_stalled(self.now) && self.count_needed_voters(self.now) > 0,
                 is_store_writable: self.commits.get_error().is_none(),
             };
@@ -423,5 +434,122 @@ impl Engine {
     pub(super) fn await_ticket_blocks(&mut self) -> bool {
         let deadline = with_context!(self, |context| self.ticket_blocks.find_leave_deadline(context));
         deadline.and_then(|deadline| self.submissions.schedule_retry(deadline)).is_some()
+    }
+
+    /// Returns a price of `amount` with a new reference.
+    pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
+        check_amount(amount)?;
+        let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
+        LateSales::record_own_price(&mut self.store, &price);
+        self.commits.schedule_sync(self.now);
+        self.has_input = true;
+        Ok(price)
+    }
+
+    /// Records that staff can see the warning about the late sale at `position`. If this device is its seller, it refunds
+    /// the sale five minutes after the first such call.
+    pub fn record_late_sale_display(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        let now_ms = self.get_wall_time_ms();
+        self.late_sales.record_display(&mut self.store, position, now_ms);
+        self.sync_for_client(|_| ())?;
+        self.get_late_sale(position)
+    }
+
+    /// Durably records that staff serve the late sale at `position`, which cancels its automatic refund. Serve it only
+    /// once this has succeeded.
+    pub fn accept_late_sale(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        let sale = self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        if sale.refunded_amount == sale.amount || self.is_late_refund_submitted(position) {
+            return Err(Error::SaleRefunded { position });
+        }
+        // The store that this one was copied from cancels its refunds at the entry that has made this one current.
+        if self.signer.is_restored && !self.is_current() && !self.has_ended() {
+            return Err(Error::NotCaughtUp);
+        }
+        self.late_sales.set_state(&mut self.store, position, State::Accepted);
+        // A backup from before this commit must not pass for the latest store.
+        self.signer.record_membership_request();
+        // After a failure the sale stays without a refund, because the commit may have succeeded.
+        self.sync_for_client(|engine| engine.late_sales.set_state(&mut engine.store, position, State::Manual))?;
+        self.get_late_sale(position)
+    }
+
+    pub(super) fn stage_late_sales(&mut self) -> StoreResult<()> {
+        if self.signer.is_restored {
+            self.late_sales.cancel_refunds(&mut self.store);
+        }
+        if !self.late_sales.has_changes() {
+            return Ok(());
+        }
+        let role = Role {
+            is_sole_till: self.is_sole_voter(),
+            is_payee: self.order.own_account == self.ledger.genesis().get_takings_account(),
+            is_restored: self.signer.is_restored,
+            voter_clock_s: self.node().read_voter_clock_s(),
+            wall_time_ms: self.get_wall_time_ms(),
+        };
+        self.late_sales.stage_commit(self.now, role, &mut self.store)
+    }
+
+    /// Submits an automatic refund that is due, once a barrier shows what the other staff have done. The heartbeat runs it
+    /// each second.
+    pub(super) fn refund_late_sale(&mut self) {
+        if self.ledger.is_dissolved() || self.local.is_leaving {
+            return self.late_sales.cancel_refunds(&mut self.store);
+        }
+        if let Some((position, barrier)) = self.late_sales.get_awaited_refund() {
+            let result = self.has_passed_barrier(barrier);
+            if !matches!(result, Ok(false)) {
+                self.late_sales.set_awaited_refund(None);
+            }
+            if matches!(result, Ok(true)) {
+                self.submit_late_refund(position);
+            }
+        } else if self.is_current()
+            && let Some(position) = self.late_sales.poll_refund(self.now, self.get_wall_time_ms())
+        {
+            let barrier = self.request_barrier(self.now);
+            self.late_sales.set_awaited_refund(Some((position, barrier)));
+        }
+    }
+
+    /// Refunds the displayed late sales without further delay, because this device is about to dissolve or leave the stall.
+    /// It fails if one has no refund yet, which is the case until the device is current.
+    pub(super) fn refund_displayed_sales(&mut self) -> Result<()> {
+        self.late_sales.list_displayed_positions().into_iter().for_each(|position| self.submit_late_refund(position));
+        let mut positions = self.late_sales.list_displayed_positions().into_iter();
+        let is_complete = self.signer.is_restored || positions.all(|position| self.has_pending_refund(position));
+        if is_complete { Ok(()) } else { Err(Error::NotCaughtUp) }
+    }
+
+    fn has_pending_refund(&self, position: Position) -> bool {
+        let mut requests = self.outbox.iter_requests().map(|client| &client.request);
+        requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position))
+    }
+
+    /// Submits the automatic refund of the sale at `position`, unless staff have accepted it or refunded a part.
+    fn submit_late_refund(&mut self, position: Position) {
+        let is_displayed = matches!(self.late_sales.get_state(position), Some(State::RefundAt(_)));
+        if !is_displayed || !self.is_current() || self.signer.is_restored || self.has_unknown_entries() {
+            return;
+        }
+        let result = self.get_late_sale(position).and_then(|sale| {
+            if self.has_pending_refund(position) || sale.refunded_amount > Some(0) {
+                return Ok(());
+            }
+            // The ledger rejects the whole amount if another refund precedes this one.
+            let request = Request::Refund { position, amount: sale.amount, reference: "Late sale".to_owned() };
+            self.queue_submission(self.now, build_late_refund_id(position), request)
+        });
+        if !result.is_err_and(|error| error.get_class() == ErrorClass::Retryable) {
+            self.late_sales.set_state(&mut self.store, position, State::Manual);
+            self.commits.request_shared_sync(self.now);
+            self.has_input = true;
+        }
     }
 }

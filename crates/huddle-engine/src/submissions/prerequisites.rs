@@ -30,12 +30,6 @@ impl Submissions {
     pub fn has_prerequisites(&self) -> bool {
         self.prerequisites != Prerequisites::default()
     }
-
-    pub fn sign_prerequisites(&self, node: NodeView) -> PrerequisiteRequest {
-        let (height, prerequisites) = (node.ledger.height(), self.prerequisites.clone());
-        let signature = node.secret_key.sign(&hash_prerequisites(node.ledger.group(), height, &prerequisites));
-        PrerequisiteRequest { key: node.key, height, prerequisites, signature }
-    }
 }
 
 /// Returns the items that revive `account`, unless it was active at `height` or later. If there can be none yet, this
@@ -73,4 +67,10 @@ pub(crate) fn accept_prerequisites(context: &mut Context, request: &Prerequisite
 
 fn hash_prerequisites(group: &GroupId, height: Height, prerequisites: &Prerequisites) -> Hash {
     Hash::compute("huddle/prerequisites", &(group, height, prerequisites))
+}
+
+pub(crate) fn sign_prerequisites(node: NodeView, prerequisites: &Prerequisites) -> PrerequisiteRequest {
+    let (height, prerequisites) = (node.ledger.height(), prerequisites.clone());
+    let signature = node.secret_key.sign(&hash_prerequisites(node.ledger.group(), height, &prerequisites));
+    PrerequisiteRequest { key: node.key, height, prerequisites, signature }
 }
