@@ -47,6 +47,58 @@ macro_rules! build_replication_context {
 }
 
 impl Engine {
+    /// Returns whether this device no longer takes part in its group, and a member may lack a record or certificate that
+    /// only this device holds.
+    pub fn has_unconfirmed_copy(&self) -> bool {
+        let has_stopped = self.has_ended() || self.membership.get_phase() == Phase::Archived;
+        has_stopped && self.replication.has_unconfirmed_copy(&self.build_replication_context())
+    }
+
+    /// Asks the members in range to confirm the copy of a device that has left or whose group has closed, unless it is
+    /// asking already. Their replies supersede earlier confirmations.
+    pub fn request_confirmations(&mut self, now: Instant) {
+        self.begin_call(now);
+        if matches!(self.membership.get_phase(), Phase::Left | Phase::Dissolved)
+            && !self.replication.is_handover_running()
+        {
+            self.replication.request_recheck();
+            self.advance_replication();
+        }
+    }
+
+    /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
+    /// a [`Notification::StatusChanged`] follows each change.
+    pub fn awaits_confirmations(&self) -> bool {
+        self.is_radio_on() && self.replication.awaits_first_replies()
+    }
+
+    /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.
+    pub fn may_hold_last_copy(&self, now: Instant) -> bool {
+        self.has_unconfirmed_copy()
+            || self.membership.get_phase() == Phase::Dissolved && self.replication.is_serving(now)
+    }
+
+    /// Returns whether the group has just closed, so that the other voters may still need this node's last events.
+    pub fn is_closing(&self) -> bool {
+        self.membership.get_phase() == Phase::Dissolved && self.handover.is_closing()
+    }
+
+    /// Returns whether the group may need the vote or the last events of this node, which has asked to leave.
+    ///
+    /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
+    /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
+    pub fn is_needed_leaver(&self, now: Instant) -> bool {
+        let leaver = Leaver {
+            phase: self.membership.get_phase(),
+            has_storage_fault: self.has_storage_fault(),
+            may_have_rejoined: self.may_have_rejoined(),
+            can_group_recover: self.assess_renewal_need() != Need::Unsafe,
+            is_handover_running: self.replication.is_handover_running(),
+            hears_quorum: self.count_needed_voters(now) == 0,
+        };
+        leaver.is_needed(NodeView { now, ..self.node() }, &self.outbox)
+    }
+
     pub(super) fn call_catch_up<T>(&mut self, call: impl FnOnce(&mut CatchUp, &mut Context) -> T) -> T {
         // Citations come late during a stall, although the channel may be idle.
         let max_round_trip = if self.link.is_broadcast() { 2 * self.gossip.get_period() } else { Duration::MAX };
@@ -85,12 +137,9 @@ impl Engine {
         self.catch_up.set_avoided_voters(self.consensus.list_uncited_voters());
         let is_block_expected = self.hook.as_ref().is_some_and(|hook| hook.should_force_wait())
             || self.beacons.has_later_claim(self.now, &self.ledger);
-        with_context!(self, |context| self.sync_trigger.update_lag(
-            context,
-            &self.gossip,
-            &self.catch_up,
-            is_block_expected
-        ));
+        with_context!(self, |context| {
+            self.sync_trigger.update_lag(context, &self.gossip, &self.catch_up, is_block_expected)
+        });
         // Nothing can be ahead of a closed ledger or of the only voter.
         if self.ledger.is_closed() || self.is_sole_voter() {
             self.catch_up.stop();
@@ -206,37 +255,6 @@ impl Engine {
         self.sync_trigger.is_returning(self.now, &self.gossip, &self.catch_up)
     }
 
-    /// Returns whether this device no longer takes part in its group, and a member may lack a record or certificate that
-    /// only this device holds.
-    pub fn has_unconfirmed_copy(&self) -> bool {
-        let has_stopped = self.has_ended() || self.membership.get_phase() == Phase::Archived;
-        has_stopped && self.replication.has_unconfirmed_copy(&self.build_replication_context())
-    }
-
-    /// Asks the members in range to confirm the copy of a device that has left or whose group has closed, unless it is
-    /// asking already. Their replies supersede earlier confirmations.
-    pub fn request_confirmations(&mut self, now: Instant) {
-        self.begin_call(now);
-        if matches!(self.membership.get_phase(), Phase::Left | Phase::Dissolved)
-            && !self.replication.is_handover_running()
-        {
-            self.replication.request_recheck();
-            self.advance_replication();
-        }
-    }
-
-    /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
-    /// a [`Notification::StatusChanged`] follows each change.
-    pub fn awaits_confirmations(&self) -> bool {
-        self.is_radio_on() && self.replication.awaits_first_replies()
-    }
-
-    /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.
-    pub fn may_hold_last_copy(&self, now: Instant) -> bool {
-        self.has_unconfirmed_copy()
-            || self.membership.get_phase() == Phase::Dissolved && self.replication.is_serving(now)
-    }
-
     pub(super) fn is_restoring_log(&self) -> bool {
         self.find_log_gap().is_some() && self.replication.is_restoring_log(&self.build_replication_context())
     }
@@ -306,11 +324,6 @@ impl Engine {
         }
     }
 
-    /// Returns whether the group has just closed, so that the other voters may still need this node's last events.
-    pub fn is_closing(&self) -> bool {
-        self.membership.get_phase() == Phase::Dissolved && self.handover.is_closing()
-    }
-
     /// Makes a restart continue the handover of the leave that the next commit stores.
     pub(super) fn save_pending_handover(&mut self) {
         self.replication.request_handover();
@@ -324,22 +337,6 @@ impl Engine {
             phase => phase == Phase::Leaving,
         };
         is_state_restored && self.is_account_closed() && self.node().is_unfenced_backup() && !self.is_customer()
-    }
-
-    /// Returns whether the group may need the vote or the last events of this node, which has asked to leave.
-    ///
-    /// A group that has ordered a block since the request had a quorum. That the node hears no quorum at `now` then shows
-    /// only that it is out of range or has just restarted. A node with a storage fault hears nothing.
-    pub fn is_needed_leaver(&self, now: Instant) -> bool {
-        let leaver = Leaver {
-            phase: self.membership.get_phase(),
-            has_storage_fault: self.has_storage_fault(),
-            may_have_rejoined: self.may_have_rejoined(),
-            can_group_recover: self.assess_renewal_need() != Need::Unsafe,
-            is_handover_running: self.replication.is_handover_running(),
-            hears_quorum: self.count_needed_voters(now) == 0,
-        };
-        leaver.is_needed(NodeView { now, ..self.node() }, &self.outbox)
     }
 
     /// Returns whether this node, which has reached the terminal `phase`, has served the others for long enough.
@@ -356,12 +353,9 @@ impl Engine {
                     return false;
                 }
             }
-            with_context!(self, |context| self.handover.set_deadlines(
-                context.node(),
-                self.membership.get_phase(),
-                phase,
-                is_serving
-            ));
+            with_context!(self, |context| {
+                self.handover.set_deadlines(context.node(), self.membership.get_phase(), phase, is_serving)
+            });
         }
         with_context!(self, |context| self.handover.check_deadlines(context))
     }

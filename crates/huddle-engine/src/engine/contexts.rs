@@ -1,9 +1,7 @@
 //! Lends the engine's state to its components, and applies their outputs.
 
-use std::borrow::Cow;
-
 use huddle_store::Result as StoreResult;
-use huddle_types::{Account, AccountId, Instant, Item, LogRecord, Position, Sequence, TimestampMs, VoterId};
+use huddle_types::{Account, AccountId, Instant, Item, Position};
 
 use super::hook::get_hook;
 use super::{Engine, Hook, HookContext};
@@ -11,12 +9,11 @@ use crate::chain_wait::awaits_certificate_chain;
 use crate::context::{Effect, Outputs};
 use crate::evidence::conflicts::CONFLICT_MESSAGE;
 use crate::node_view::{NodeStatus, NodeView};
-use crate::outbox::ChainHead;
 use crate::planner::{Planner, PlannerInputs};
 use crate::purchase_clock::QuorumSignals;
 use crate::reader::GroupReader;
 use crate::submissions::OutboxEditor;
-use crate::{EntryView, HeldTicket, Result};
+use crate::{EntryView, Result};
 
 /// Evaluates `$body` with a [`Context`](crate::context::Context), and then applies its outputs. Unlike a method, it borrows
 /// only the fields that it names, so `$body` can borrow a component. `$body` must not return early.
@@ -69,6 +66,7 @@ macro_rules! build_quorum_signals {
 
 impl Engine {
     /// Nothing that this calls may call [`Self::node`].
+    #[inline]
     pub(super) fn get_node_status(&self) -> NodeStatus {
         NodeStatus {
             is_radio_on: self.is_radio_on(),
@@ -123,9 +121,16 @@ impl Engine {
         }
     }
 
+    #[inline]
     pub(super) fn apply_outputs(&mut self, outputs: Outputs) {
         self.set_deadline(outputs.deadline);
-        for effect in outputs.effects {
+        if !outputs.effects.is_empty() {
+            self.apply_effects(outputs.effects);
+        }
+    }
+
+    fn apply_effects(&mut self, effects: Vec<Effect>) {
+        for effect in effects {
             match effect {
                 Effect::Message(recipient, message) => self.send_message(recipient, &message),
                 Effect::FetchAccount(id) => self.catch_up.request_revival_proof(self.now, id),
@@ -200,24 +205,12 @@ impl Engine {
         Some(call(hook, &mut context))
     }
 
-    pub(super) fn check_not_archive(&self) -> Result<()> {
-        self.node().check_not_archive()
-    }
-
     pub(super) fn has_ledger(&self) -> bool {
         self.node().has_ledger()
     }
 
-    pub(super) fn find_own_account_state(&self) -> Option<Cow<'_, Account>> {
-        self.node().find_own_account_state()
-    }
-
     pub(super) fn is_account_closed(&self) -> bool {
         self.node().is_account_closed()
-    }
-
-    pub(super) fn get_chain_head(&self) -> ChainHead {
-        self.node().get_chain_head()
     }
 
     pub(super) fn check_not_halted(&self) -> Result<()> {
@@ -232,44 +225,8 @@ impl Engine {
         self.node().is_customer()
     }
 
-    pub(super) fn get_host_account(&self) -> Result<AccountId> {
-        self.node().get_host_account()
-    }
-
-    pub(super) fn has_unknown_entries(&self) -> bool {
-        self.node().has_unknown_entries()
-    }
-
-    pub(super) fn compute_new_id_prefix(&self) -> Option<String> {
-        self.node().compute_new_id_prefix()
-    }
-
-    pub(super) fn get_ordered_sequence(&self, voter: VoterId) -> Sequence {
-        self.node().get_ordered_sequence(voter)
-    }
-
-    pub(super) fn get_wall_time_ms(&self) -> TimestampMs {
-        self.node().get_wall_time_ms()
-    }
-
-    pub(super) fn get_final_record(&self, position: Position) -> Result<LogRecord> {
-        self.node().get_final_record(position)
-    }
-
-    pub(super) fn list_accepted_tickets(&self) -> Vec<HeldTicket> {
-        self.planner().list_accepted_tickets()
-    }
-
-    pub(super) fn is_return_pending(&self) -> bool {
-        self.planner().is_return_pending()
-    }
-
     pub(super) fn get_late_sale(&self, position: Position) -> Result<EntryView> {
         self.reader().get_late_sale(position)
-    }
-
-    pub(super) fn is_late_refund_submitted(&self, position: Position) -> bool {
-        self.reader().is_late_refund_submitted(position)
     }
 
     pub(super) fn fetch_account_state(&mut self, id: AccountId) -> StoreResult<Option<Account>> {

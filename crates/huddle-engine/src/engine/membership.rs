@@ -19,7 +19,7 @@ impl Engine {
     /// Signs a single-use invite. Only a host may call it.
     pub fn create_invite(&mut self, now: Instant) -> Result<Invite> {
         let code = self.create_stall_code(now)?;
-        let (group, host) = (self.ledger.group(), self.get_host_account()?);
+        let (group, host) = (self.ledger.group(), self.node().get_host_account()?);
         let secret = InviteSecret::issue(group, host, &self.secret_key, KeySeed(self.rng.random()));
         Ok(Invite { secret: Some(secret), ..code })
     }
@@ -28,7 +28,7 @@ impl Engine {
     pub fn create_stall_code(&mut self, now: Instant) -> Result<Invite> {
         self.begin_call(now);
         self.check_can_submit()?;
-        self.get_host_account()?;
+        self.node().get_host_account()?;
         // A newer roster may stall before it signs a checkpoint, and a joiner that trusts it could accept none.
         let certified_roster = self.store.get_certified_state().map(|state| &state.certificate.checkpoint.roster);
         Ok(Invite {
@@ -69,23 +69,11 @@ impl Engine {
         self.end_sleep()
     }
 
-    fn end_sleep(&mut self) -> Result<()> {
-        self.submissions.mark_stale();
-        if let Some(was_ready) = self.membership.end_sleep() {
-            self.arrivals.skip_buffered_datagrams(self.now);
-            self.start_recovery();
-            // Its nonces still hold, as after a pause, so a voter can carry its entries while it catches up.
-            self.freshness.set_ready(self.freshness.is_ready() || was_ready);
-        }
-        self.update_phase();
-        self.check_not_halted()
-    }
-
     /// Closes the account after its pending submissions. The phase ends at [`Phase::Left`], at once if this
     /// cancels a newcomer's join that the group has not answered. It also cancels a former member's.
     pub fn leave(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
-        self.check_not_archive()?;
+        self.node().check_not_archive()?;
         self.end_sleep()?;
         // A lost store may have reopened an account that this one shows as leaving or closed.
         let is_unfenced = self.node().is_unfenced_backup();
@@ -112,7 +100,7 @@ impl Engine {
     /// The join follows a `Leave` that is signed, and cancels one that is not. An invite also makes a customer a member.
     pub fn rejoin(&mut self, now: Instant, name: &str, admission: Admission) -> Result<()> {
         self.begin_call(now);
-        self.check_not_archive()?;
+        self.node().check_not_archive()?;
         if !self.membership.check_rejoin(self.node(), &self.outbox, &admission)? {
             let is_saved = with_context!(self, |context| membership::save_fallback_invite(context, admission))?;
             return if is_saved { self.sync_for_client(|_| ()) } else { Ok(()) };
@@ -129,23 +117,6 @@ impl Engine {
         self.restart_participation();
         self.update_phase();
         Ok(())
-    }
-
-    /// Makes a client's request to join or leave durable, or else leaves the stored request unchanged.
-    fn save_target(&mut self, target: Target) -> Result<()> {
-        let previous = with_context!(self, |context| requests::replace_target(context, target));
-        requests::delete_request_outcomes(&mut self.store);
-        self.signer.record_membership_request();
-        self.sync_for_client(|engine| _ = with_context!(engine, |context| requests::replace_target(context, previous)))
-    }
-
-    fn restart_participation(&mut self) {
-        (self.membership, self.handover) = Default::default();
-        self.submissions = std::mem::take(&mut self.submissions).restart();
-        self.ticket_blocks.reset_leave_deadline();
-        self.replication.reset_handover();
-        self.start_recovery();
-        self.has_input = true;
     }
 
     /// Returns whether this device has left the group or is leaving it.
@@ -179,9 +150,38 @@ impl Engine {
         !self.ledger.is_closed() && self.progress.is_stalled(self.now)
     }
 
+    fn end_sleep(&mut self) -> Result<()> {
+        self.submissions.mark_stale();
+        if let Some(was_ready) = self.membership.end_sleep() {
+            self.arrivals.skip_buffered_datagrams(self.now);
+            self.start_recovery();
+            // Its nonces still hold, as after a pause, so a voter can carry its entries while it catches up.
+            self.freshness.set_ready(self.freshness.is_ready() || was_ready);
+        }
+        self.update_phase();
+        self.check_not_halted()
+    }
+
+    /// Makes a client's request to join or leave durable, or else leaves the stored request unchanged.
+    fn save_target(&mut self, target: Target) -> Result<()> {
+        let previous = with_context!(self, |context| requests::replace_target(context, target));
+        requests::delete_request_outcomes(&mut self.store);
+        self.signer.record_membership_request();
+        self.sync_for_client(|engine| _ = with_context!(engine, |context| requests::replace_target(context, previous)))
+    }
+
+    fn restart_participation(&mut self) {
+        (self.membership, self.handover) = Default::default();
+        self.submissions = std::mem::take(&mut self.submissions).restart();
+        self.ticket_blocks.reset_leave_deadline();
+        self.replication.reset_handover();
+        self.start_recovery();
+        self.has_input = true;
+    }
+
     /// Queues the `Join` that is due, and halts if the group refuses it. Returns whether later entries may get nonces.
     pub(super) fn queue_join(&mut self) -> bool {
-        let tickets = if self.local.join.is_some() { self.list_accepted_tickets() } else { Vec::new() };
+        let tickets = if self.local.join.is_some() { self.planner().list_accepted_tickets() } else { Vec::new() };
         let state = with_context!(self, |context| self.membership.queue_join(context, &mut self.outbox, &tickets));
         if let JoinState::Refused(rejection) = state {
             self.withdraw_requests_of_refused_join(rejection);
@@ -286,7 +286,7 @@ impl Engine {
 
     fn compute_phase(&mut self) -> Phase {
         let may_have_vote = self.is_account_closed() && self.may_have_lost_vote();
-        let is_return_pending = self.membership.is_refreshing() && self.is_return_pending();
+        let is_return_pending = self.membership.is_refreshing() && self.planner().is_return_pending();
         if with_context!(self, |context| self.membership.update_refresh(context, may_have_vote, is_return_pending)) {
             return Phase::Left;
         }
@@ -332,11 +332,9 @@ impl Engine {
             && let Some(log_length) =
                 with_context!(self, |context| self.freshness.get_attestation().send_query(context))
         {
-            with_context!(self, |context| self.beacons.handle_beacon(
-                context,
-                &self.gossip,
-                Beacon::Open { log_length }
-            ));
+            with_context!(self, |context| {
+                self.beacons.handle_beacon(context, &self.gossip, Beacon::Open { log_length })
+            });
         }
         let phase = Some(self.membership.get_phase()).filter(|_| !self.membership.is_sleep_requested());
         if let Some(message) = with_context!(self, |context| self.beacons.poll_beacon(context, &self.gossip, phase))

@@ -1,4 +1,4 @@
-//! The engine's state and its main loop. Each submodule adds one concern to [`Engine`].
+//! The engine's state, its main loop and its commits. The submodules hold its API, and connect its components.
 
 #[macro_use]
 mod contexts;
@@ -488,13 +488,15 @@ impl Engine {
             Ok(Message::CarryWithPrerequisites(request, signed)) => {
                 self.handle_carry_request(request, Some(&signed))?
             }
-            Ok(Message::Renewal(announcement)) => with_context!(self, |context| self.renewal.handle_announcement(
-                context,
-                &self.signer,
-                &self.consensus,
-                *announcement,
-                self.link.is_broadcast()
-            )),
+            Ok(Message::Renewal(announcement)) => with_context!(self, |context| {
+                self.renewal.handle_announcement(
+                    context,
+                    &self.signer,
+                    &self.consensus,
+                    *announcement,
+                    self.link.is_broadcast(),
+                )
+            }),
             Ok(Message::Ping(voter)) => self.handle_ping(sender, voter),
             Ok(Message::ClockQuery(query)) => {
                 with_context!(self, |context| handle_clock_query(context, sender, &query, self.link.is_broadcast()))
@@ -505,30 +507,21 @@ impl Engine {
                 with_context!(self, |context| self.chain_wait.handle_missing_chain(context, &signed))
             }
             Ok(Message::Replication(message)) => self.handle_replication_message(sender, message),
-            Ok(Message::LostStore(signature)) => with_context!(self, |context| self.renewal.handle_loss_report(
-                context,
-                &self.gossip,
-                sender,
-                &signature
-            )),
+            Ok(Message::LostStore(signature)) => with_context!(self, |context| {
+                self.renewal.handle_loss_report(context, &self.gossip, sender, &signature)
+            }),
             Ok(Message::Beacon(beacon)) => {
                 with_context!(self, |context| self.beacons.handle_beacon(context, &self.gossip, beacon))
             }
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
-                with_context!(self, |context| self.freshness.get_attestation().handle_query(
-                    context,
-                    sender,
-                    salt,
-                    &replied_voters
-                ))
+                with_context!(self, |context| {
+                    self.freshness.get_attestation().handle_query(context, sender, salt, &replied_voters)
+                })
             }
             Ok(Message::Attestation { key, log_length, signature }) => {
-                with_context!(self, |context| self.freshness.get_attestation().handle_reply(
-                    context.node(),
-                    key,
-                    log_length,
-                    &signature
-                ))
+                with_context!(self, |context| {
+                    self.freshness.get_attestation().handle_reply(context.node(), key, log_length, &signature)
+                })
             }
             Ok(Message::Pending(message)) => {
                 with_context!(self, |context| self.pending_pool.receive_message(context, message))

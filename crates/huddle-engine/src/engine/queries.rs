@@ -77,7 +77,7 @@ impl Engine {
             is_restoring_log: self.is_restoring_log(),
             has_unconfirmed_copy: self.has_unconfirmed_copy(),
             holds_only_copy: self.node().holds_only_copy(),
-            new_id_prefix: self.compute_new_id_prefix().filter(|_| !self.is_archive()),
+            new_id_prefix: self.node().compute_new_id_prefix().filter(|_| !self.is_archive()),
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
@@ -314,44 +314,9 @@ impl Engine {
     /// statement. If no checkpoint covers the entry yet, it also requests one, which makes a later receipt shorter.
     pub fn export_receipt(&mut self, now: Instant, position: Position) -> Result<String> {
         self.begin_call(now);
-        let record = self.get_final_record(position)?;
+        let record = self.node().get_final_record(position)?;
         self.request_checkpoint(position);
         self.export_durable_state(|builder| builder.build_receipt(position, record))
-    }
-
-    /// Keeps the statement of a returning node, before its first input can extend the ledger.
-    pub(super) fn retain_reported_statement(&mut self) {
-        if !self.is_caught_up() && self.report.retained_statement.is_none() {
-            // A stall's retained `file` is never returned, and its sales would make each wake take linear time.
-            let view = self.export_durable_state(|builder| builder.build_statement_view(false));
-            self.report.retained_statement = Some(view.ok());
-        }
-    }
-
-    /// An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
-    pub(super) fn sync_own_event(&mut self) -> Result<()> {
-        if self.commits.get_last_synced_event() == self.local.last_event {
-            Ok(())
-        } else {
-            self.sync_for_client(|_| {})
-        }
-    }
-
-    /// Runs `export`. If the last own event cannot be synced, `export` sees the ledger and the journal from before it.
-    fn export_durable_state<T>(&mut self, export: impl FnOnce(&mut StatementBuilder) -> Result<T>) -> Result<T> {
-        let prefix = self.sync_own_event().err().and_then(|_| {
-            let synced_event = self.commits.get_last_synced_event();
-            replay_durable_journal(self.node(), synced_event, self.report.height, self.verifier.clone())
-        });
-        let (ledger, tail) = prefix.unzip();
-        let journal =
-            tail.map_or_else(|| self.sync_own_event().map(|()| Journal::Whole), |tail| Ok(Journal::Prefix(tail)));
-        let node = NodeView { ledger: ledger.as_ref().unwrap_or(&self.ledger), ..self.node() };
-        let mut builder = StatementBuilder::new(node, journal, self.get_known_stalls());
-        let result = export(&mut builder);
-        let outputs = builder.into_outputs();
-        self.apply_outputs(outputs);
-        result
     }
 
     /// Returns a number that rises whenever [`Self::request_ticket_evidence`] has fetched something.
@@ -429,12 +394,47 @@ impl Engine {
         (genesis.get_takings_account().is_some() && !self.is_customer()).then_some(genesis.issuer)
     }
 
-    pub(super) fn is_stall_staff(&self) -> bool {
-        self.get_own_stall_issuer().is_some()
-    }
-
     /// Returns the identity with which this stall was opened, if this device is one of its staff.
     pub fn get_vendor_identity(&self) -> Result<Option<VendorIdentity>> {
         read_vendor_identity(self.node())
+    }
+
+    /// Keeps the statement of a returning node, before its first input can extend the ledger.
+    pub(super) fn retain_reported_statement(&mut self) {
+        if !self.is_caught_up() && self.report.retained_statement.is_none() {
+            // A stall's retained `file` is never returned, and its sales would make each wake take linear time.
+            let view = self.export_durable_state(|builder| builder.build_statement_view(false));
+            self.report.retained_statement = Some(view.ok());
+        }
+    }
+
+    /// An exported event is a sent one: if a crash lost it, the node would sign its sequence number again.
+    pub(super) fn sync_own_event(&mut self) -> Result<()> {
+        if self.commits.get_last_synced_event() == self.local.last_event {
+            Ok(())
+        } else {
+            self.sync_for_client(|_| {})
+        }
+    }
+
+    /// Runs `export`. If the last own event cannot be synced, `export` sees the ledger and the journal from before it.
+    fn export_durable_state<T>(&mut self, export: impl FnOnce(&mut StatementBuilder) -> Result<T>) -> Result<T> {
+        let prefix = self.sync_own_event().err().and_then(|_| {
+            let synced_event = self.commits.get_last_synced_event();
+            replay_durable_journal(self.node(), synced_event, self.report.height, self.verifier.clone())
+        });
+        let (ledger, tail) = prefix.unzip();
+        let journal =
+            tail.map_or_else(|| self.sync_own_event().map(|()| Journal::Whole), |tail| Ok(Journal::Prefix(tail)));
+        let node = NodeView { ledger: ledger.as_ref().unwrap_or(&self.ledger), ..self.node() };
+        let mut builder = StatementBuilder::new(node, journal, self.get_known_stalls());
+        let result = export(&mut builder);
+        let outputs = builder.into_outputs();
+        self.apply_outputs(outputs);
+        result
+    }
+
+    pub(super) fn is_stall_staff(&self) -> bool {
+        self.get_own_stall_issuer().is_some()
     }
 }

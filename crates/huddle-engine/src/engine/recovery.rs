@@ -26,8 +26,37 @@ impl Engine {
     /// Returns whether queries show every entry that was final at `barrier`. Fails with [`Error::NotCaughtUp`] if that
     /// takes over 3 s. A [`StatusChanged`](crate::Notification::StatusChanged) follows each change of the result.
     pub fn has_passed_barrier(&self, barrier: Barrier) -> Result<bool> {
-        self.check_not_archive()?;
+        self.node().check_not_archive()?;
         self.freshness.has_passed_barrier(self.now, barrier)
+    }
+
+    /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
+    /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
+    pub fn retire_store(&mut self, now: Instant) -> Result<()> {
+        self.begin_call(now);
+        if self.node().is_only_renewal_voter() || self.ledger.is_closed() {
+            return Ok(());
+        }
+        let voters = list_voter_ids(self.ledger.iter_renewal_voters(), &self.key);
+        let is_unused = self.signer.retire_store(&voters);
+        self.apply_roster();
+        self.halt("device_retired", "this device was retired; continue on the new one".to_owned());
+        self.update_phase();
+        self.sync_for_client(|_| ())?;
+        if is_unused {
+            self.signer.mark_retired(voters);
+            self.sync_for_client(|_| ())?;
+        }
+        Ok(())
+    }
+
+    /// Records the user's statement that no other device of this member has run the group since this one got its vote, and
+    /// that the lost voters' former devices will not run it again. It applies only to the renewal for which the notice
+    /// `device_unconfirmed` is shown.
+    pub fn confirm_device(&mut self, now: Instant) -> Result<()> {
+        self.begin_call(now);
+        self.renewal.confirm_cut();
+        Ok(())
     }
 
     pub(super) fn start_recovery(&mut self) {
@@ -95,7 +124,7 @@ impl Engine {
 
     pub(super) fn verify_own_sequence(&mut self) {
         if let Some(voter) = self.creator.get_voter() {
-            self.check_for_unknown_own_event(EventId { voter, sequence: self.get_ordered_sequence(voter) });
+            self.check_for_unknown_own_event(EventId { voter, sequence: self.node().get_ordered_sequence(voter) });
         }
     }
 
@@ -160,26 +189,6 @@ impl Engine {
         if std::mem::take(&mut self.is_idle_since_start) {
             self.submissions.mark_stale();
         }
-    }
-
-    /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
-    /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
-    pub fn retire_store(&mut self, now: Instant) -> Result<()> {
-        self.begin_call(now);
-        if self.node().is_only_renewal_voter() || self.ledger.is_closed() {
-            return Ok(());
-        }
-        let voters = list_voter_ids(self.ledger.iter_renewal_voters(), &self.key);
-        let is_unused = self.signer.retire_store(&voters);
-        self.apply_roster();
-        self.halt("device_retired", "this device was retired; continue on the new one".to_owned());
-        self.update_phase();
-        self.sync_for_client(|_| ())?;
-        if is_unused {
-            self.signer.mark_retired(voters);
-            self.sync_for_client(|_| ())?;
-        }
-        Ok(())
     }
 
     /// Gives up this node's voter id if the authentic event `id` shows that the counter was rolled back with the store.
@@ -272,15 +281,6 @@ impl Engine {
             .should_withhold_signature(self.node(), || !self.get_attendance(self.now).list_missing_voters().is_empty())
     }
 
-    /// Records the user's statement that no other device of this member has run the group since this one got its vote, and
-    /// that the lost voters' former devices will not run it again. It applies only to the renewal for which the notice
-    /// `device_unconfirmed` is shown.
-    pub fn confirm_device(&mut self, now: Instant) -> Result<()> {
-        self.begin_call(now);
-        self.renewal.confirm_cut();
-        Ok(())
-    }
-
     /// Returns the key of the only voter, if that is another member and has reported a lost store.
     pub(super) fn find_lost_sole_voter(&self) -> Option<PublicKey> {
         self.renewal.find_lost_sole_voter(
@@ -305,12 +305,9 @@ impl Engine {
 
     /// Takes the next step of a renewal, if one may be needed. No commit is running.
     pub(super) fn run_renewal(&mut self) -> StoreResult<()> {
-        if with_context!(self, |context| self.renewal.run_step(
-            context,
-            &mut self.signer,
-            &self.consensus,
-            &self.verifier
-        ))? && self.renewal.replace_notice(self.build_store_notice())
+        if with_context!(self, |context| {
+            self.renewal.run_step(context, &mut self.signer, &self.consensus, &self.verifier)
+        })? && self.renewal.replace_notice(self.build_store_notice())
         {
             self.commits.notify_status_change();
         }

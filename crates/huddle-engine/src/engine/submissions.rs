@@ -62,7 +62,7 @@ impl Engine {
             return Ok(());
         }
         let client = ClientRequest { id: id.clone(), request };
-        self.check_not_archive()?;
+        self.node().check_not_archive()?;
         self.check_not_halted()?;
         if client.has_lost_id_conflict(self.node())? {
             return Err(Error::SubmissionIdConflict(id));
@@ -80,12 +80,9 @@ impl Engine {
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));
         if self.edit_outbox(|editor| editor.start_expiry(index)) {
             let signals = build_quorum_signals!(self);
-            with_context!(self, |context| self.purchases.handle_submission(
-                context.node(),
-                signals,
-                &self.outbox,
-                index
-            ));
+            with_context!(self, |context| {
+                self.purchases.handle_submission(context.node(), signals, &self.outbox, index)
+            });
         }
         self.commits.stage_submission(self.now, id);
         self.submissions.mark_stale();
@@ -95,6 +92,152 @@ impl Engine {
             self.handle_store_error(&error);
         }
         Ok(())
+    }
+
+    /// Returns the requests that have no result, for the store that replaces this one after a rejected join.
+    pub fn export_open_requests(&self) -> OpenRequests {
+        self.outbox.export_open_requests()
+    }
+
+    /// Durably takes over `requests` from the store that this new one replaces.
+    pub fn import_open_requests(&mut self, now: Instant, requests: OpenRequests) -> Result<()> {
+        self.begin_call(now);
+        self.outbox.import_open_requests(requests);
+        self.submissions.mark_stale();
+        self.sync_for_client(|_| ())
+    }
+
+    /// From now on, each withdrawal is also recorded in `failure_store`, and a repetition of one that this store does not
+    /// know is refused as `store_restored`. The withdrawals that the store already holds are added first.
+    pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
+        Ok(self.edit_outbox(|editor| editor.set_failure_store(failure_store))?)
+    }
+
+    /// From now on, a payment that exceeds the balance draws the difference from the tickets in `ticket_store`.
+    pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
+        self.ticket_store = Some(ticket_store);
+        self.return_ticket_value();
+    }
+
+    /// Like [`Self::submit_double_draw_proof`], for the issuer's order to refuse a ticket. Returns whether the ticket is
+    /// already blocked.
+    pub fn submit_revocation(&mut self, now: Instant, revocation: &TicketRevocation) -> Result<bool> {
+        if self.is_ticket_blocked(&revocation.key) {
+            return Ok(true);
+        }
+        self.begin_call(now);
+        self.check_can_submit()?;
+        self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
+        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));
+        Ok(false)
+    }
+
+    /// Has `proof` ordered, so that the group refuses its ticket. The proof is not stored: repeat
+    /// the call until [`Self::is_ticket_blocked`].
+    pub fn submit_double_draw_proof(&mut self, now: Instant, proof: &DoubleDrawProof) -> Result<()> {
+        self.begin_call(now);
+        self.check_can_submit()?;
+        self.ledger.check_double_draw_proof(proof).map_err(PrepareError::from)?;
+        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
+        self.submit_item(Item::BlockTicket(Box::new(proof.clone())));
+        Ok(())
+    }
+
+    /// Has a customer, which skips backfill, fetch the group's blocks of tickets and its newest archived accounts.
+    pub fn request_ticket_evidence(&mut self, now: Instant) {
+        self.begin_call(now);
+        self.catch_up.request_ticket_evidence(self.now);
+    }
+
+    /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
+    /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
+    /// purchase that is not signed by then never is.
+    pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
+        if self.is_archive() {
+            return Ok(());
+        }
+        // A purchase that awaits its sync counts too, although clients do not see it yet.
+        let has_pending_purchase = self.outbox.iter_expiring().any(|(_, request, ..)| request.is_purchase())
+            || self.reader().iter_unreported_results().any(|view| view.request.is_purchase());
+        if !self.has_ended() && has_pending_purchase {
+            return Err(Error::PurchasePending(*self.ledger.group()));
+        }
+        let indices = self.outbox.list_unsigned_purchases();
+        indices.iter().for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
+        if indices.is_empty() || self.fault.is_some() {
+            return Ok(());
+        }
+        self.begin_call(now);
+        self.edit_outbox(|editor| {
+            indices.into_iter().try_for_each(|index| editor.withdraw_submission(index, Rejection::Superseded))
+        })?;
+        self.sync_for_client(|_| ())
+    }
+
+    /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
+        let (clock, has_deadlines, next_event) =
+            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.node().get_next_event_id());
+        self.has_input |= self.clock_correction.set_clock(&mut self.wall_clock, clock, has_deadlines, next_event);
+    }
+
+    /// Returns whether [`Self::queue_ticket_blocks`] has a use for a block of the ticket `key` from `issuer`.
+    pub fn needs_ticket_block(&self, issuer: &PublicKey, key: &PublicKey) -> bool {
+        *issuer == self.ledger.genesis().issuer
+            && !self.has_ended()
+            && (!self.local.is_leaving || self.outbox.get_request_count() > 0)
+            && !self.ledger.is_ticket_blocked(key)
+            && !self.ticket_blocks.contains_key(key)
+    }
+
+    /// Has the revocations and double-draw proofs among `items` ordered, also during a join. They are not stored.
+    pub fn queue_ticket_blocks(&mut self, now: Instant, items: Vec<Item>) {
+        self.begin_call(now);
+        self.ticket_blocks.queue_blocks(items, &list_replaced_tickets(&self.ledger, self.ticket_store.as_deref()));
+    }
+
+    /// Returns a price of `amount` with a new reference.
+    pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
+        check_amount(amount)?;
+        let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
+        LateSales::record_own_price(&mut self.store, &price);
+        self.commits.schedule_sync(self.now);
+        self.has_input = true;
+        Ok(price)
+    }
+
+    /// Records that staff can see the warning about the late sale at `position`. If this device is its seller, it refunds
+    /// the sale five minutes after the first such call.
+    pub fn record_late_sale_display(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        let now_ms = self.node().get_wall_time_ms();
+        self.late_sales.record_display(&mut self.store, position, now_ms);
+        self.sync_for_client(|_| ())?;
+        self.get_late_sale(position)
+    }
+
+    /// Durably records that staff serve the late sale at `position`, which cancels its automatic refund. Serve it only
+    /// once this has succeeded.
+    pub fn accept_late_sale(&mut self, now: Instant, position: Position) -> Result<EntryView> {
+        self.begin_call(now);
+        let sale = self.get_late_sale(position)?;
+        self.check_not_halted()?;
+        if sale.refunded_amount == sale.amount || self.reader().is_late_refund_submitted(position) {
+            return Err(Error::SaleRefunded { position });
+        }
+        // The store that this one was copied from cancels its refunds at the entry that has made this one current.
+        if self.signer.is_restored && !self.is_current() && !self.has_ended() {
+            return Err(Error::NotCaughtUp);
+        }
+        self.late_sales.set_state(&mut self.store, position, State::Accepted);
+        // A backup from before this commit must not pass for the latest store.
+        self.signer.record_membership_request();
+        // After a failure the sale stays without a refund, because the commit may have succeeded.
+        self.sync_for_client(|engine| engine.late_sales.set_state(&mut engine.store, position, State::Manual))?;
+        self.get_late_sale(position)
     }
 
     fn check_new_request(&mut self, id: &SubmissionId, request: &Request) -> Result<()> {
@@ -134,7 +277,7 @@ impl Engine {
         let assignment_count = self.outbox.get_assignment_count();
         let archived_account = self.order.own_account.filter(|&account| self.ledger.is_archived(account));
         // The ledger does not hold the head of an archived account.
-        if archived_account.is_none() && self.outbox.advance_to_head(self.get_chain_head()) {
+        if archived_account.is_none() && self.outbox.advance_to_head(self.node().get_chain_head()) {
             self.creator.forget_sent_entries();
             self.carry_schedule = Default::default();
         }
@@ -143,7 +286,10 @@ impl Engine {
         } else if let Some(account) = archived_account {
             if self.node().is_closure_confirmed() {
                 self.edit_outbox(|editor| editor.end_submissions_of_closed_account())?;
-            } else if self.find_own_account_state().is_some() && !self.is_account_closed() && !self.is_idle_customer() {
+            } else if self.node().find_own_account_state().is_some()
+                && !self.is_account_closed()
+                && !self.is_idle_customer()
+            {
                 self.request_revival(account)?;
             }
         } else if self.queue_join() && (!self.is_account_closed() || self.node().is_closure_confirmed()) {
@@ -176,25 +322,6 @@ impl Engine {
             self.commits.request_shared_sync(self.now);
         }
         Ok(())
-    }
-
-    /// Returns the requests that have no result, for the store that replaces this one after a rejected join.
-    pub fn export_open_requests(&self) -> OpenRequests {
-        self.outbox.export_open_requests()
-    }
-
-    /// Durably takes over `requests` from the store that this new one replaces.
-    pub fn import_open_requests(&mut self, now: Instant, requests: OpenRequests) -> Result<()> {
-        self.begin_call(now);
-        self.outbox.import_open_requests(requests);
-        self.submissions.mark_stale();
-        self.sync_for_client(|_| ())
-    }
-
-    /// From now on, each withdrawal is also recorded in `failure_store`, and a repetition of one that this store does not
-    /// know is refused as `store_restored`. The withdrawals that the store already holds are added first.
-    pub fn set_failure_store(&mut self, failure_store: Box<dyn FailureStore>) -> Result<()> {
-        Ok(self.edit_outbox(|editor| editor.set_failure_store(failure_store))?)
     }
 
     fn prune_withdrawals(&mut self) {
@@ -241,7 +368,7 @@ impl Engine {
     pub(super) fn detect_unknown_entries(&mut self, ledger: &Ledger) {
         let Some(id) = ledger.find_account_id(&self.key) else { return };
         let head = ledger.get_account(id).map(|account| ChainHead::from_account(Some(account)));
-        if !head.is_some_and(|head| head == self.get_chain_head() || self.outbox.leads_to_head(head)) {
+        if !head.is_some_and(|head| head == self.node().get_chain_head() || self.outbox.leads_to_head(head)) {
             self.local.unknown_entries_end = ledger.log().length();
             if head.is_none() || head != self.renewal.find_renewed_head(self.node(), &self.signer) {
                 self.signer.record_foreign_request(self.ledger.next_voter_id());
@@ -249,12 +376,6 @@ impl Engine {
         } else if let Some(head) = head {
             self.record_skipped_entries(head.nonce);
         }
-    }
-
-    /// From now on, a payment that exceeds the balance draws the difference from the tickets in `ticket_store`.
-    pub fn set_ticket_store(&mut self, ticket_store: Arc<dyn TicketStore>) {
-        self.ticket_store = Some(ticket_store);
-        self.return_ticket_value();
     }
 
     /// Gives the tickets back what never left the device, and what the ledger shows to be unspent.
@@ -277,39 +398,8 @@ impl Engine {
         due.save(self.node(), ticket_store)
     }
 
-    /// Like [`Self::submit_double_draw_proof`], for the issuer's order to refuse a ticket. Returns whether the ticket is
-    /// already blocked.
-    pub fn submit_revocation(&mut self, now: Instant, revocation: &TicketRevocation) -> Result<bool> {
-        if self.is_ticket_blocked(&revocation.key) {
-            return Ok(true);
-        }
-        self.begin_call(now);
-        self.check_can_submit()?;
-        self.ledger.check_revocation(revocation).map_err(PrepareError::from)?;
-        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
-        self.submit_item(Item::RevokeTicket(Box::new(revocation.clone())));
-        Ok(false)
-    }
-
-    /// Has `proof` ordered, so that the group refuses its ticket. The proof is not stored: repeat
-    /// the call until [`Self::is_ticket_blocked`].
-    pub fn submit_double_draw_proof(&mut self, now: Instant, proof: &DoubleDrawProof) -> Result<()> {
-        self.begin_call(now);
-        self.check_can_submit()?;
-        self.ledger.check_double_draw_proof(proof).map_err(PrepareError::from)?;
-        self.freshness.is_ready().then_some(()).ok_or(Error::NotCaughtUp)?;
-        self.submit_item(Item::BlockTicket(Box::new(proof.clone())));
-        Ok(())
-    }
-
-    /// Has a customer, which skips backfill, fetch the group's blocks of tickets and its newest archived accounts.
-    pub fn request_ticket_evidence(&mut self, now: Instant) {
-        self.begin_call(now);
-        self.catch_up.request_ticket_evidence(self.now);
-    }
-
     fn assign_nonces(&mut self) -> StoreResult<()> {
-        let mut deferred = DeferredRequests::new(self.has_unknown_entries() && self.is_restoring_log());
+        let mut deferred = DeferredRequests::new(self.node().has_unknown_entries() && self.is_restoring_log());
         for index in self.edit_outbox(|editor| editor.list_assignable_requests()) {
             let gate =
                 self.purchases.get_gate(self.node(), self.get_quorum_signals(), index, self.ticket_store.is_some());
@@ -326,31 +416,6 @@ impl Engine {
             }
         }
         Ok(())
-    }
-
-    /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
-    /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
-    /// purchase that is not signed by then never is.
-    pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
-        if self.is_archive() {
-            return Ok(());
-        }
-        // A purchase that awaits its sync counts too, although clients do not see it yet.
-        let has_pending_purchase = self.outbox.iter_expiring().any(|(_, request, ..)| request.is_purchase())
-            || self.reader().iter_unreported_results().any(|view| view.request.is_purchase());
-        if !self.has_ended() && has_pending_purchase {
-            return Err(Error::PurchasePending(*self.ledger.group()));
-        }
-        let indices = self.outbox.list_unsigned_purchases();
-        indices.iter().for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
-        if indices.is_empty() || self.fault.is_some() {
-            return Ok(());
-        }
-        self.begin_call(now);
-        self.edit_outbox(|editor| {
-            indices.into_iter().try_for_each(|index| editor.withdraw_submission(index, Rejection::Superseded))
-        })?;
-        self.sync_for_client(|_| ())
     }
 
     /// Ends the requests that are not signed and have lapsed or were refused. Lets the other payments proceed once the
@@ -375,21 +440,11 @@ impl Engine {
         }
     }
 
-    /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
-    pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
-        let (clock, has_deadlines, next_event) =
-            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.node().get_next_event_id());
-        self.has_input |= self.clock_correction.set_clock(&mut self.wall_clock, clock, has_deadlines, next_event);
-    }
-
     pub(super) fn announce_own_clock(&mut self) {
         let (is_idle, next_event) = (self.is_idle_sole_voter(), self.node().get_next_event_id());
-        let barrier = with_context!(self, |context| self.clock_correction.announce_own_clock(
-            context,
-            &mut self.wall_clock,
-            is_idle,
-            next_event
-        ));
+        let barrier = with_context!(self, |context| {
+            self.clock_correction.announce_own_clock(context, &mut self.wall_clock, is_idle, next_event)
+        });
         if let Some(barrier) = barrier {
             with_context!(self, |context| check_event_ordered(context, &self.order, &self.consensus, barrier));
         }
@@ -415,68 +470,10 @@ impl Engine {
         self.planner().can_pay_before_sync(self.purchases.has_recent_answer(self.now))
     }
 
-    /// Returns whether [`Self::queue_ticket_blocks`] has a use for a block of the ticket `key` from `issuer`.
-    pub fn needs_ticket_block(&self, issuer: &PublicKey, key: &PublicKey) -> bool {
-        *issuer == self.ledger.genesis().issuer
-            && !self.has_ended()
-            && (!self.local.is_leaving || self.outbox.get_request_count() > 0)
-            && !self.ledger.is_ticket_blocked(key)
-            && !self.ticket_blocks.contains_key(key)
-    }
-
-    /// Has the revocations and double-draw proofs among `items` ordered, also during a join. They are not stored.
-    pub fn queue_ticket_blocks(&mut self, now: Instant, items: Vec<Item>) {
-        self.begin_call(now);
-        self.ticket_blocks.queue_blocks(items, &list_replaced_tickets(&self.ledger, self.ticket_store.as_deref()));
-    }
-
     /// Returns whether the `Leave` must wait for the blocks of tickets.
     pub(super) fn await_ticket_blocks(&mut self) -> bool {
         let deadline = with_context!(self, |context| self.ticket_blocks.find_leave_deadline(context));
         deadline.and_then(|deadline| self.submissions.schedule_retry(deadline)).is_some()
-    }
-
-    /// Returns a price of `amount` with a new reference.
-    pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
-        check_amount(amount)?;
-        let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
-        LateSales::record_own_price(&mut self.store, &price);
-        self.commits.schedule_sync(self.now);
-        self.has_input = true;
-        Ok(price)
-    }
-
-    /// Records that staff can see the warning about the late sale at `position`. If this device is its seller, it refunds
-    /// the sale five minutes after the first such call.
-    pub fn record_late_sale_display(&mut self, now: Instant, position: Position) -> Result<EntryView> {
-        self.begin_call(now);
-        self.get_late_sale(position)?;
-        self.check_not_halted()?;
-        let now_ms = self.get_wall_time_ms();
-        self.late_sales.record_display(&mut self.store, position, now_ms);
-        self.sync_for_client(|_| ())?;
-        self.get_late_sale(position)
-    }
-
-    /// Durably records that staff serve the late sale at `position`, which cancels its automatic refund. Serve it only
-    /// once this has succeeded.
-    pub fn accept_late_sale(&mut self, now: Instant, position: Position) -> Result<EntryView> {
-        self.begin_call(now);
-        let sale = self.get_late_sale(position)?;
-        self.check_not_halted()?;
-        if sale.refunded_amount == sale.amount || self.is_late_refund_submitted(position) {
-            return Err(Error::SaleRefunded { position });
-        }
-        // The store that this one was copied from cancels its refunds at the entry that has made this one current.
-        if self.signer.is_restored && !self.is_current() && !self.has_ended() {
-            return Err(Error::NotCaughtUp);
-        }
-        self.late_sales.set_state(&mut self.store, position, State::Accepted);
-        // A backup from before this commit must not pass for the latest store.
-        self.signer.record_membership_request();
-        // After a failure the sale stays without a refund, because the commit may have succeeded.
-        self.sync_for_client(|engine| engine.late_sales.set_state(&mut engine.store, position, State::Manual))?;
-        self.get_late_sale(position)
     }
 
     pub(super) fn stage_late_sales(&mut self) -> StoreResult<()> {
@@ -491,7 +488,7 @@ impl Engine {
             is_payee: self.order.own_account == self.ledger.genesis().get_takings_account(),
             is_restored: self.signer.is_restored,
             voter_clock_s: self.node().read_voter_clock_s(),
-            wall_time_ms: self.get_wall_time_ms(),
+            wall_time_ms: self.node().get_wall_time_ms(),
         };
         self.late_sales.stage_commit(self.now, role, &mut self.store)
     }
@@ -511,7 +508,7 @@ impl Engine {
                 self.submit_late_refund(position);
             }
         } else if self.is_current()
-            && let Some(position) = self.late_sales.poll_refund(self.now, self.get_wall_time_ms())
+            && let Some(position) = self.late_sales.poll_refund(self.now, self.node().get_wall_time_ms())
         {
             let barrier = self.request_barrier(self.now);
             self.late_sales.set_awaited_refund(Some((position, barrier)));
@@ -535,7 +532,7 @@ impl Engine {
     /// Submits the automatic refund of the sale at `position`, unless staff have accepted it or refunded a part.
     fn submit_late_refund(&mut self, position: Position) {
         let is_displayed = matches!(self.late_sales.get_state(position), Some(State::RefundAt(_)));
-        if !is_displayed || !self.is_current() || self.signer.is_restored || self.has_unknown_entries() {
+        if !is_displayed || !self.is_current() || self.signer.is_restored || self.node().has_unknown_entries() {
             return;
         }
         let result = self.get_late_sale(position).and_then(|sale| {
