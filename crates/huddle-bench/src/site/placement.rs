@@ -7,7 +7,7 @@ use super::plan::{GroupKind, GroupPlan, Plan};
 /// How much more CPU time a device takes on a channel with a peak group than on a quiet one.
 const PEAK_COST: usize = 8;
 /// An emulator takes the CPU time of one in this many of its stations.
-const STATIONS_PER_EMULATOR_COST: usize = 4;
+const STATIONS_PER_EMULATOR_COST: usize = 16;
 /// A shard that would exceed this multiple of the mean device count is chosen last: quiet devices take memory too.
 const MAX_DEVICE_COUNT_RATIO: f64 = 1.5;
 
