@@ -8,6 +8,7 @@ use huddle_types::{EventId, Item, VoterId};
 
 use crate::clock::WallClock;
 use crate::context::Context;
+use crate::node_view::NodeView;
 
 /// How long a sole voter presumes its stall to have been idle if its clock was set back while it was not running.
 const PRESUMED_IDLE_TIME_S: u64 = 3600;
@@ -20,22 +21,17 @@ pub(crate) struct ClockCorrection {
     compared_voter: Option<VoterId>,
 }
 
-pub(crate) fn has_deadlines(ledger: &Ledger) -> bool {
+fn has_deadlines(ledger: &Ledger) -> bool {
     ledger.genesis().get_takings_account().is_some() && !ledger.is_dissolved()
 }
 
 impl ClockCorrection {
-    /// Replaces `wall_clock` with `clock`, unless a setback must wait for the own `next_event`. Returns whether that wait starts.
-    pub fn set_clock(
-        &mut self,
-        wall_clock: &mut WallClock,
-        clock: WallClock,
-        has_deadlines: bool,
-        next_event: Option<EventId>,
-    ) -> bool {
+    /// Replaces `wall_clock` with `clock`, unless a setback must wait for an own event. Returns whether that wait starts.
+    pub fn set_clock(&mut self, node: NodeView, wall_clock: &mut WallClock, clock: WallClock) -> bool {
         let setback_s = wall_clock.get_event_timestamp_ms(clock.read_at).saturating_sub(clock.unix_time_ms) / 1000;
         let earlier_barrier = self.pending.take().map(|(_, barrier)| barrier);
-        let barrier = earlier_barrier.or(next_event).filter(|_| has_deadlines && setback_s > CLOCK_TOLERANCE_S.into());
+        let must_wait = has_deadlines(node.ledger) && setback_s > CLOCK_TOLERANCE_S.into();
+        let barrier = earlier_barrier.or(node.get_next_event_id()).filter(|_| must_wait);
         match barrier {
             Some(barrier) => self.pending = Some((clock, barrier)),
             None => *wall_clock = clock,
@@ -50,7 +46,6 @@ impl ClockCorrection {
         context: &mut Context,
         wall_clock: &mut WallClock,
         is_idle_sole_voter: bool,
-        next_event: Option<EventId>,
     ) -> Option<EventId> {
         // A clock that leads the last block's is also what idle time looks like.
         if is_idle_sole_voter
@@ -73,7 +68,7 @@ impl ClockCorrection {
             && lead_s.unsigned_abs() > CLOCK_TOLERANCE_S.into()
         {
             if lead_s < 0 && context.ledger.roster().voters.len() == 1 {
-                self.pending = next_event.map(|barrier| (*wall_clock, barrier));
+                self.pending = context.node().get_next_event_id().map(|barrier| (*wall_clock, barrier));
                 wall_clock.unix_time_ms += (lead_s.unsigned_abs() + PRESUMED_IDLE_TIME_S) * 1000;
             }
             context.submit_item(Item::RequestCheckpoint);

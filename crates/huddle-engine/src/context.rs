@@ -1,6 +1,7 @@
 //! The argument through which a component writes to the store and returns its outputs.
 //!
-//! A component never calls another one. It queues an [`Effect`], which the engine applies when the call has returned.
+//! A component reaches other state only if the engine passes it as an argument, as it does with the outbox and the signer.
+//! Any other request is an [`Effect`], which the engine applies when the call has returned.
 
 use std::borrow::Cow;
 

@@ -19,6 +19,7 @@ use huddle_types::{Event, Instant, Item, LogRecord, Operation, Position, Price, 
 use serde::{Deserialize, Serialize};
 
 use crate::Barrier;
+use crate::node_view::NodeView;
 
 const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
 /// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
@@ -79,15 +80,27 @@ struct UnshownSale {
 #[derive(Clone, Copy)]
 pub(crate) struct Role {
     /// Whether it is the only voter, so that no other device sees a sale before it.
-    pub is_sole_till: bool,
+    is_sole_till: bool,
     /// Whether its account receives the sales, so that its own history shows them before backfill does.
-    pub is_payee: bool,
+    is_payee: bool,
     /// Whether its store was restored, or has replaced a lost one.
-    pub is_restored: bool,
+    is_restored: bool,
     /// The group's clock by its own wall clock, if it is a voter. Otherwise it knows only the clocks of blocks.
-    pub voter_clock_s: Option<i64>,
+    voter_clock_s: Option<i64>,
     /// Its wall clock.
-    pub wall_time_ms: TimestampMs,
+    wall_time_ms: TimestampMs,
+}
+
+impl Role {
+    pub fn new(node: NodeView) -> Self {
+        Self {
+            is_sole_till: node.is_sole_voter(),
+            is_payee: node.own_account == node.ledger.genesis().get_takings_account(),
+            is_restored: node.status.is_restored,
+            voter_clock_s: node.read_voter_clock_s(),
+            wall_time_ms: node.get_wall_time_ms(),
+        }
+    }
 }
 
 /// Call [`Self::stage_commit`] at the start of each commit, and [`Self::finish_commit`] once that has succeeded.

@@ -295,6 +295,11 @@ impl Outbox {
         self.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
     }
 
+    pub fn has_refund_of(&self, position: Position) -> bool {
+        let mut requests = self.iter_requests().map(|client| &client.request);
+        requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position))
+    }
+
     pub fn list_unsigned_purchases(&self) -> Vec<SubmissionIndex> {
         self.iter_unassigned().filter(|(_, client)| client.request.is_purchase()).map(|(index, _)| index).collect()
     }

@@ -67,7 +67,7 @@ impl Engine {
     }
 
     /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
-    /// a [`Notification::StatusChanged`] follows each change.
+    /// a [`StatusChanged`](crate::Notification::StatusChanged) follows each change.
     pub fn awaits_confirmations(&self) -> bool {
         self.is_radio_on() && self.replication.awaits_first_replies()
     }

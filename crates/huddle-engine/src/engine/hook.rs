@@ -81,7 +81,7 @@ pub struct HookContext<'a> {
     pub ordered_events: &'a VecDeque<Arc<Event>>,
     /// The engine's randomness.
     pub rng: &'a mut ChaCha20Rng,
-    /// Counters that [`Engine::get_metrics`] reports with the prefix `engine_`.
+    /// Counters that [`get_metrics`](super::Engine::get_metrics) reports with the prefix `engine_`.
     pub counters: &'a mut BTreeMap<&'static str, u64>,
 }
 

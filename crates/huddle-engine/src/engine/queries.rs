@@ -185,7 +185,7 @@ impl Engine {
         self.reader().read_sales(query)
     }
 
-    /// Returns the newest 100 [late sales](LateSaleView) that are neither accepted nor refunded, newest first.
+    /// Returns the newest 100 [late sales](crate::LateSaleView) that are neither accepted nor refunded, newest first.
     pub fn list_late_sales(&self) -> Result<Vec<EntryView>> {
         self.reader().list_late_sales()
     }

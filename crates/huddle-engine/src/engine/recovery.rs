@@ -23,7 +23,7 @@ impl Engine {
         self.freshness.request_client_barrier(self.now)
     }
 
-    /// Returns whether queries show every entry that was final at `barrier`. Fails with [`Error::NotCaughtUp`] if that
+    /// Returns whether queries show every entry that was final at `barrier`. Fails with [`NotCaughtUp`](crate::Error::NotCaughtUp) if that
     /// takes over 3 s. A [`StatusChanged`](crate::Notification::StatusChanged) follows each change of the result.
     pub fn has_passed_barrier(&self, barrier: Barrier) -> Result<bool> {
         self.node().check_not_archive()?;

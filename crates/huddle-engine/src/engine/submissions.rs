@@ -14,7 +14,6 @@ use rand::RngExt;
 use super::Engine;
 use crate::carry::requests::get_carrier_delay;
 use crate::clock::WallClock;
-use crate::clock_correction::has_deadlines;
 use crate::freshness::check_event_ordered;
 use crate::late_sales::{LateSales, Role, State};
 use crate::membership::requests::drop_superseded_request;
@@ -177,9 +176,10 @@ impl Engine {
 
     /// Records that the wall clock reads `unix_time_ms` at `now`. Needed only after it jumps.
     pub fn set_wall_clock(&mut self, now: Instant, unix_time_ms: u64) {
-        let (clock, has_deadlines, next_event) =
-            (WallClock { read_at: now, unix_time_ms }, has_deadlines(&self.ledger), self.node().get_next_event_id());
-        self.has_input |= self.clock_correction.set_clock(&mut self.wall_clock, clock, has_deadlines, next_event);
+        let clock = WallClock { read_at: now, unix_time_ms };
+        self.has_input |= with_context!(self, |context| {
+            self.clock_correction.set_clock(context.node(), &mut self.wall_clock, clock)
+        });
     }
 
     /// Returns whether [`Self::queue_ticket_blocks`] has a use for a block of the ticket `key` from `issuer`.
@@ -441,9 +441,9 @@ impl Engine {
     }
 
     pub(super) fn announce_own_clock(&mut self) {
-        let (is_idle, next_event) = (self.is_idle_sole_voter(), self.node().get_next_event_id());
+        let is_idle = self.is_idle_sole_voter();
         let barrier = with_context!(self, |context| {
-            self.clock_correction.announce_own_clock(context, &mut self.wall_clock, is_idle, next_event)
+            self.clock_correction.announce_own_clock(context, &mut self.wall_clock, is_idle)
         });
         if let Some(barrier) = barrier {
             with_context!(self, |context| check_event_ordered(context, &self.order, &self.consensus, barrier));
@@ -483,14 +483,7 @@ impl Engine {
         if !self.late_sales.has_changes() {
             return Ok(());
         }
-        let role = Role {
-            is_sole_till: self.is_sole_voter(),
-            is_payee: self.order.own_account == self.ledger.genesis().get_takings_account(),
-            is_restored: self.signer.is_restored,
-            voter_clock_s: self.node().read_voter_clock_s(),
-            wall_time_ms: self.node().get_wall_time_ms(),
-        };
-        self.late_sales.stage_commit(self.now, role, &mut self.store)
+        self.late_sales.stage_commit(self.now, Role::new(self.node()), &mut self.store)
     }
 
     /// Submits an automatic refund that is due, once a barrier shows what the other staff have done. The heartbeat runs it
@@ -520,13 +513,8 @@ impl Engine {
     pub(super) fn refund_displayed_sales(&mut self) -> Result<()> {
         self.late_sales.list_displayed_positions().into_iter().for_each(|position| self.submit_late_refund(position));
         let mut positions = self.late_sales.list_displayed_positions().into_iter();
-        let is_complete = self.signer.is_restored || positions.all(|position| self.has_pending_refund(position));
+        let is_complete = self.signer.is_restored || positions.all(|position| self.outbox.has_refund_of(position));
         if is_complete { Ok(()) } else { Err(Error::NotCaughtUp) }
-    }
-
-    fn has_pending_refund(&self, position: Position) -> bool {
-        let mut requests = self.outbox.iter_requests().map(|client| &client.request);
-        requests.any(|request| matches!(request, Request::Refund { position: each, .. } if *each == position))
     }
 
     /// Submits the automatic refund of the sale at `position`, unless staff have accepted it or refunded a part.
@@ -536,7 +524,7 @@ impl Engine {
             return;
         }
         let result = self.get_late_sale(position).and_then(|sale| {
-            if self.has_pending_refund(position) || sale.refunded_amount > Some(0) {
+            if self.outbox.has_refund_of(position) || sale.refunded_amount > Some(0) {
                 return Ok(());
             }
             // The ledger rejects the whole amount if another refund precedes this one.

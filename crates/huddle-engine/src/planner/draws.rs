@@ -216,7 +216,7 @@ impl Planner<'_> {
         request.is_purchase() && self.outbox.iter_unassigned().any(|(_, client)| client.request.is_purchase())
     }
 
-    /// Returns the error that [`Self::attach_terms`] would give for `operation`, and changes nothing. A purchase
+    /// Returns the error that signing the draws of `operation` would give. A purchase
     /// that would supersede another must be covered even if the pending entries apply.
     pub fn check_ticket_funds(&self, request: &Request, operation: &Operation) -> Result<(), Unprepared> {
         if let Some(transfer) = operation.as_transfer().filter(|transfer| transfer.get_original().is_none())

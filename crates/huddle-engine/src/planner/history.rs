@@ -26,7 +26,7 @@ impl Planner<'_> {
         (self.node.status.is_fresh || self.node.status.is_verified) && !self.awaits_own_history()
     }
 
-    /// Returns whether the result of `request` under `id` may depend on an [unknown entry](Self::has_unknown_entries).
+    /// Returns whether the result of `request` under `id` may depend on an [unknown entry](crate::node_view::NodeView::has_unknown_entries).
     pub fn depends_on_unknown_entries(&self, id: &SubmissionId, request: &Request) -> bool {
         // Under any id, the history shows which price codes are paid, and what remains of a ticket or a refunded payment.
         self.node.has_unknown_entries()
