@@ -5,13 +5,14 @@
 use aes_gcm_siv::aead::Aead;
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
 use huddle_types::{
-    CollectorGrant, CollectorIdentity, Destination, ExchangeKey, Hash, KeySeed, SecretKey, Transmit, codec,
+    CollectorGrant, CollectorIdentity, DEVICE_FRAME_BYTE, Destination, ExchangeKey, Hash, KeySeed, SecretKey, Transmit,
+    codec,
 };
 use serde::{Deserialize, Serialize};
 use x25519_dalek::{PublicKey, StaticSecret};
 
 /// Tells these datagrams from a group's. The last byte is the version.
-const PREFIX: &[u8] = b"hdc\x01";
+const PREFIX: &[u8] = &[DEVICE_FRAME_BYTE, b'h', b'c', 1];
 /// The most that a [`Body::Chunk`] adds to its bytes: the prefix, 12 of the frame, 16 of the tag and 23 of the message.
 pub(crate) const CHUNK_OVERHEAD_BYTES: usize = PREFIX.len() + 12 + 16 + 23;
 

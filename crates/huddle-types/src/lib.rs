@@ -87,6 +87,6 @@ pub use ticket::{
     parse_ticket_text,
 };
 pub use time::{Instant, TimestampMs};
-pub use transport::{BeaconSchedule, ChannelEstimate, Destination, Medium, PeerId, Transmit};
+pub use transport::{BeaconSchedule, ChannelEstimate, DEVICE_FRAME_BYTE, Destination, Medium, PeerId, Transmit};
 pub use typed_amount::{AmountError, InvalidAmount};
 pub use vendor::{PaymentCode, Price, VendorIdentity, VendorProof};

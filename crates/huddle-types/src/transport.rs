@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 
+/// The first byte of the frames that belong to no group, such as a collector's. A packet filter must pass them to every device.
+pub const DEVICE_FRAME_BYTE: u8 = u8::MAX;
+
 /// The link-layer source of a datagram, as numbered by the local transport. Limits per sender are keyed by it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u64);

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::ops::BitOr;
 use std::time::{Duration, Instant};
 
-use huddle_types::{Destination, Medium, PeerId};
+use huddle_types::{DEVICE_FRAME_BYTE, Destination, Medium, PeerId};
 use serde::{Deserialize, Serialize};
 
 /// First bytes of every datagram: a magic byte and the version of this format.
@@ -24,7 +24,7 @@ pub const HEADER_BYTES: usize = 2;
 pub struct HintSet(u32);
 
 impl HintSet {
-    /// Matches no frame.
+    /// Matches no group's frame.
     pub const EMPTY: Self = Self(0);
     /// Matches every frame.
     pub const ALL: Self = Self(u32::MAX);
@@ -39,9 +39,9 @@ impl HintSet {
         Self::from_hint(payload.first().copied().unwrap_or(0))
     }
 
-    /// Returns whether the set holds the hint of the frame `payload`.
+    /// Returns whether the set holds the hint of the frame `payload`, or that starts with [`DEVICE_FRAME_BYTE`].
     pub fn matches_payload(self, payload: &[u8]) -> bool {
-        self.0 & Self::from_payload(payload).0 != 0
+        self.0 & Self::from_payload(payload).0 != 0 || payload.first() == Some(&DEVICE_FRAME_BYTE)
     }
 }
 
