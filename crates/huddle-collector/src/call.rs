@@ -6,7 +6,7 @@ use std::io::Read;
 use flate2::Compression;
 use flate2::read::{ZlibDecoder, ZlibEncoder};
 use huddle_ledger::MAX_FILE_BYTES;
-use huddle_types::{BlockList, Challenge, GroupId, KeyPrefix, PublicKey, codec};
+use huddle_types::{BlockList, Challenge, GroupId, KeyPrefix, PublicKey, codec, get_key_prefix};
 use serde::{Deserialize, Serialize};
 
 /// A collector's request. Each concerns only the issuer that granted the collector's key.
@@ -51,7 +51,7 @@ pub struct Inventory {
 impl Inventory {
     /// Returns the part of `list` that the device lacks.
     pub(crate) fn select_missing(&self, list: &BlockList) -> BlockList {
-        let is_revoked = |key: &PublicKey| self.revoked_keys.contains(&huddle_types::get_key_prefix(key));
+        let is_revoked = |key: &PublicKey| self.revoked_keys.contains(&get_key_prefix(key));
         let segments = list.segments.iter().filter(|each| !self.segment_ids.contains(&each.compute_id().truncate()));
         BlockList {
             revocations: list.revocations.iter().filter(|each| !is_revoked(&each.key)).cloned().collect(),
@@ -61,12 +61,19 @@ impl Inventory {
 }
 
 /// One stall on a staff device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StallSummary {
     /// The stall's id.
     pub group: GroupId,
-    /// The number of the device's revocations that the stall has yet to order, or 0 if it has ended.
-    pub unordered_block_count: usize,
+    /// Those of [`Inventory::revoked_keys`] that the stall has yet to order, or none if it has ended.
+    pub unordered_keys: BTreeSet<KeyPrefix>,
+}
+
+impl StallSummary {
+    /// Returns how many revocations of `list` the stall has yet to order.
+    pub(crate) fn count_unordered_blocks(&self, list: &BlockList) -> usize {
+        list.revocations.iter().filter(|each| self.unordered_keys.contains(&get_key_prefix(&each.key))).count()
+    }
 }
 
 impl Response {

@@ -59,17 +59,18 @@ impl Visit {
             }
             (Request::StoreBlocks(_), _) => self.request = Request::ListStalls,
             (Request::ListStalls, Response::Stalls(stalls)) => {
-                let count = stalls.iter().fold(0, |sum: usize, stall| sum.saturating_add(stall.unordered_block_count));
+                self.stalls = stalls.iter().map(|stall| (stall.group, stall.count_unordered_blocks(blocks))).collect();
+                let count = self.stalls.iter().map(|&(_, count)| count).sum();
                 self.progress =
                     if count < self.progress.0 { (count, 0) } else { (self.progress.0, self.progress.1 + 1) };
                 if count == 0 || self.progress.1 == MAX_IDLE_CALLS {
-                    self.stalls = stalls.iter().map(|stall| (stall.group, stall.unordered_block_count)).collect();
                     self.request = self.get_export_request(challenge);
                 }
             }
+            (Request::ListStalls, _) => self.request = Request::Finish,
             (_, response) => {
                 if let (Some((_, unordered_count)), Response::Statement(file)) = (self.stalls.pop(), response) {
-                    let missing_block_count = self.unstored_block_count.saturating_add(unordered_count);
+                    let missing_block_count = self.unstored_block_count + unordered_count;
                     report = Some(Report::Statement { file, missing_block_count });
                 }
                 self.request = self.get_export_request(challenge);

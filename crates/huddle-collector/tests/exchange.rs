@@ -38,7 +38,7 @@ impl Staff {
                 Response::Done
             }
             Request::ListStalls => {
-                Response::Stalls(vec![StallSummary { group: GroupId([0; 32]), unordered_block_count: 0 }])
+                Response::Stalls(vec![StallSummary { group: GroupId([0; 32]), unordered_keys: BTreeSet::new() }])
             }
             Request::ExportStatement(_, challenge) => {
                 assert_eq!(challenge, CHALLENGE);

@@ -66,10 +66,11 @@ impl Device {
             Request::ListStalls => {
                 let keys = node.list_revoked_keys(issuer);
                 let summarize_stall = |group: &Group| {
-                    let unordered_block_count = group.read(|engine, _| {
-                        Ok(keys.iter().filter(|key| !engine.has_ended() && !engine.is_ticket_blocked(key)).count())
+                    let unordered_keys = group.read(|engine, _| {
+                        let keys = keys.iter().filter(|key| !engine.has_ended() && !engine.is_ticket_blocked(key));
+                        Ok(keys.map(get_key_prefix).collect())
                     });
-                    Some(StallSummary { group: group.get_id(), unordered_block_count: unordered_block_count.ok()? })
+                    Some(StallSummary { group: group.get_id(), unordered_keys: unordered_keys.ok()? })
                 };
                 Response::Stalls(self.list_own_stalls(issuer).iter().filter_map(summarize_stall).collect())
             }

@@ -158,7 +158,7 @@ impl Register {
         eprintln!("Collected \"{}\": {} {}.", row.name, row.takings, row.currency);
         if missing_block_count > 0 {
             self.add_problem(format!(
-                "a device of \"{}\" ({}) lacks {missing_block_count} blocks",
+                "a device of \"{}\" ({}) lacks {missing_block_count} block(s), or has no quorum to order them",
                 row.name, row.group
             ));
         }
