@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 
-use super::{Summary, generate_scenario, run_trial};
+use super::{Family, Summary, run_trial};
 use crate::scenario::{FaultKind, Scenario};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,6 +34,9 @@ pub struct CampaignOptions {
     /// Member count of every scenario [default: random, from 1 to 80]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_VOTERS as u64))]
     members: Option<usize>,
+    /// Family of every scenario [default: by the seed; half are of `faults`, and a quarter of each other family]
+    #[arg(long)]
+    family: Option<Family>,
     /// Runs only the seeds whose scenario has this medium
     #[arg(long, value_parser = parse_variant::<Medium>, value_delimiter = ',')]
     medium: Vec<Medium>,
@@ -84,7 +87,7 @@ impl CampaignOptions {
         fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let start_time = Instant::now();
         let has_time = |_: &u64| self.time_limit.is_none_or(|limit_s| start_time.elapsed().as_secs() < limit_s);
-        let scenarios = self.seeds.clone().take_while(has_time).map(|seed| generate_scenario(seed, self.members));
+        let scenarios = self.seeds.clone().take_while(has_time).map(|seed| self.generate_scenario(seed));
         let scenarios = Mutex::new(scenarios.filter(|scenario| self.is_selected(scenario)));
         let take_scenario = &|| scenarios.lock().next();
         let thread_count = self.threads.map_or_else(thread::available_parallelism, Ok)?;
@@ -99,6 +102,10 @@ impl CampaignOptions {
             }
             self.collect_trials(receiver)
         })
+    }
+
+    fn generate_scenario(&self, seed: u64) -> Scenario {
+        self.family.unwrap_or(Family::from_seed(seed)).generate_scenario(seed, self.members)
     }
 
     fn is_selected(&self, scenario: &Scenario) -> bool {

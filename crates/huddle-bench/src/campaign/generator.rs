@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use crate::scenario::{Behavior, Byzantine, Churn, Fault, FaultKind, Group, Load, LoadPhase, Scenario, Scheduler};
 
 /// Member counts and their weights. The cost of a run grows faster than the square of its member count.
-const MEMBER_COUNTS: [(RangeInclusive<usize>, u32); 5] =
+pub(super) const MEMBER_COUNTS: [(RangeInclusive<usize>, u32); 5] =
     [(1..=3, 60), (4..=7, 440), (8..=13, 180), (14..=29, 70), (30..=80, 250)];
 /// The faults from which any number of members recover with their voter ids.
 const TRANSIENT_KINDS: [FaultKind; 8] = [
@@ -33,7 +33,7 @@ const HEALED_S: f64 = 1.0;
 /// A run that has not formed, or has not converged, after this long is stuck.
 const STUCK_TIMEOUT_S: f64 = 900.0;
 
-/// Returns the scenario of `seed`, with `member_count` members or else a random number of them.
+/// Returns the scenario of `seed` in [`Family::Faults`](super::Family::Faults), with `member_count` members or else a random number of them.
 pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
     let mut rng = Xoshiro256PlusPlus::from_seed(Hash::compute("huddle-bench/campaign", &seed).0);
     let member_counts = choose_weighted(&mut rng, &MEMBER_COUNTS);
@@ -46,42 +46,61 @@ pub fn generate_scenario(seed: u64, member_count: Option<usize>) -> Scenario {
         choose_weighted(&mut rng, &[(10.0, 4), (20.0, 4), (if member_count > 13 { 15.0 } else { 60.0 }, 2)]);
     let mut generator = Generator { rng, member_count, leave_count, faulty_count, dishonest_count, duration_s };
     let radio = generator.generate_radio();
+    let group = generator.generate_group();
     Scenario {
-        neighbors: Vec::new(),
-        name: format!("campaign-{seed}"),
-        seed,
-        duration_s,
-        drain_s: STUCK_TIMEOUT_S,
-        formation_timeout_s: STUCK_TIMEOUT_S,
-        group: generator.generate_group(),
         radio,
         load: generator.generate_load(),
         churn: generator.generate_churn(),
         faults: generator.generate_faults(),
         byzantine: generator.generate_attacks(),
         scheduler: generator.generate_scheduler(),
-        limits: BTreeMap::new(),
+        ..generator.create_empty_scenario(seed, group)
     }
 }
 
-fn choose_weighted<T: Clone>(rng: &mut Xoshiro256PlusPlus, choices: &[(T, u32)]) -> T {
+pub(super) fn choose_weighted<T: Clone>(rng: &mut Xoshiro256PlusPlus, choices: &[(T, u32)]) -> T {
     choices.choose_weighted(rng, |choice| choice.1).expect("some weight is positive").0.clone()
 }
 
-struct Generator {
-    rng: Xoshiro256PlusPlus,
-    member_count: usize,
+pub(super) struct Generator {
+    pub rng: Xoshiro256PlusPlus,
+    pub member_count: usize,
     /// Members that leave with notice.
     leave_count: usize,
     /// Members that count toward the dishonest third: they attack, lose their disk, or vanish permanently.
-    faulty_count: usize,
+    pub faulty_count: usize,
     /// The faulty members that attack.
-    dishonest_count: usize,
+    pub dishonest_count: usize,
     duration_s: f64,
 }
 
 impl Generator {
-    fn choose_value<T: Clone>(&mut self, choices: &[(T, u32)]) -> T {
+    /// Returns a generator of scenarios of 20 s, in which nobody is faulty or leaves.
+    pub fn new(rng: Xoshiro256PlusPlus, member_count: usize) -> Self {
+        Self { rng, member_count, leave_count: 0, faulty_count: 0, dishonest_count: 0, duration_s: 20.0 }
+    }
+
+    /// Returns a scenario of `group` whose other sections have their defaults.
+    pub fn create_empty_scenario(&self, seed: u64, group: Group) -> Scenario {
+        Scenario {
+            name: format!("campaign-{seed}"),
+            seed,
+            duration_s: self.duration_s,
+            drain_s: STUCK_TIMEOUT_S,
+            formation_timeout_s: STUCK_TIMEOUT_S,
+            group,
+            radio: RadioConfig::default(),
+            load: Load::default(),
+            churn: Churn::default(),
+            faults: Vec::new(),
+            byzantine: Vec::new(),
+            neighbors: Vec::new(),
+            scheduler: None,
+            limits: BTreeMap::new(),
+        }
+    }
+
+    pub fn choose_value<T: Clone>(&mut self, choices: &[(T, u32)]) -> T {
         choose_weighted(&mut self.rng, choices)
     }
 
@@ -91,7 +110,7 @@ impl Generator {
     }
 
     /// `min_voters` keeps the faulty members below a third of every roster, whoever is suspended or leaves.
-    fn generate_group(&mut self) -> Group {
+    pub fn generate_group(&mut self) -> Group {
         let min_voters = u8::try_from(3 * self.faulty_count + 1 + self.leave_count).unwrap_or(u8::MAX);
         Group {
             staff_count: 0,
@@ -157,7 +176,7 @@ impl Generator {
         }
     }
 
-    fn generate_faults(&mut self) -> Vec<Fault> {
+    pub fn generate_faults(&mut self) -> Vec<Fault> {
         let mut faults = Vec::new();
         for _ in 0..self.rng.random_range(0..=6) {
             let kind = *TRANSIENT_KINDS.choose(&mut self.rng).expect("the array is not empty");
@@ -199,7 +218,7 @@ impl Generator {
         }
     }
 
-    fn generate_attacks(&mut self) -> Vec<Byzantine> {
+    pub fn generate_attacks(&mut self) -> Vec<Byzantine> {
         let mut attacks = Vec::new();
         let mut remaining_count = self.dishonest_count;
         while remaining_count > 0 {

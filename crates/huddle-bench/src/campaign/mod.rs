@@ -1,7 +1,9 @@
 //! Simulates many random scenarios, each of which must keep every promise and converge after its last fault.
 
 pub mod command;
+mod families;
 mod generator;
+mod limits;
 mod summary;
 
 use std::panic::catch_unwind;
@@ -9,7 +11,9 @@ use std::panic::catch_unwind;
 use anyhow::{Result, anyhow};
 use serde::Serialize;
 
+pub use self::families::Family;
 pub use self::generator::generate_scenario;
+pub use self::limits::derive_limits;
 pub use self::summary::{Failure, FailureKind, Summary};
 use crate::driver::FormationError;
 use crate::report::Report;
@@ -44,6 +48,10 @@ fn simulate_scenario(scenario: &Scenario) -> Result<Summary> {
     summary.add_count("drain_ms", report.drain_ms as u64);
     summary.add_count(format!("members.up_to_{:03}", scenario.group.members.next_power_of_two()), 1);
     summary.add_count(format_name("medium", scenario.radio.medium), 1);
+    summary.add_count("contention", scenario.radio.contention.into());
+    summary.add_count("stalls", (scenario.group.staff_count > 0).into());
+    summary.add_count("neighbors", driver.groups().len() as u64 - 1);
+    summary.add_count("runs_with_limits", (!scenario.limits.is_empty()).into());
     summary.add_count("scheduler", scenario.scheduler.is_some().into());
     for (kind, &count) in driver.groups().iter().flat_map(|group| group.started_fault_counts()) {
         summary.add_count(format_name("fault", kind), count);
@@ -68,6 +76,7 @@ fn add_report_counts(summary: &mut Summary, report: &Report) {
         ("transfers.abandoned", findings.transfers.abandoned),
         ("transfers.pending", findings.transfers.pending),
         ("audited_entries", findings.audited_entry_count),
+        ("audited_receipts", findings.audited_receipt_count),
         ("unaudited_runs", (findings.audited_entry_count == 0).into()),
         ("catch_ups", findings.catch_up_ms.count as u64),
         ("suspensions", findings.suspension_ms.count as u64),
@@ -93,6 +102,8 @@ fn find_failure(report: &Report) -> Option<Failure> {
         (FailureKind::Stuck, format!("{} transfers are pending; {notes}", findings.transfers.pending))
     } else if report.formation_ms > MAX_FORMATION_MS || report.drain_ms > MAX_DRAIN_MS {
         (FailureKind::Slow, format!("formation_ms={:.0} drain_ms={:.0}", report.formation_ms, report.drain_ms))
+    } else if let Some(missed_limit) = report.missed_limits.iter().find(|missed| missed.value.is_some()) {
+        (FailureKind::Slow, missed_limit.to_string())
     } else {
         return None;
     };

@@ -15,7 +15,7 @@ pub enum FailureKind {
     Violation,
     /// The group did not form or converge within the scenario's timeouts, or a transfer stayed pending.
     Stuck,
-    /// The group took over 180 s to form, or converged over 90 s after its load.
+    /// The group took over 180 s to form, converged over 90 s after its load, or missed one of the scenario's limits.
     Slow,
     /// The run could not be completed or judged.
     Error,
