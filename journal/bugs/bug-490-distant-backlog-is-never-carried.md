@@ -20,3 +20,7 @@ A later build left 93 and 155 pending on two of those seeds, and the latter run 
 Why they did not catch up was not examined.
 
 **Test.** `pipelined_requests_do_not_reset_the_retry_count_of_unanswered_entries`.
+
+**Still open.** Customers now hold no ledger by default and need a till in range, so only those that join with a ledger are affected. In that stall, seeds 1 to 4 now leave nothing pending and reject nothing,
+with or without three wiped stores. But p99 is 22 to 53 s in all eight runs, and distant customers stay behind once the stall is idle.
+`customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores` allows 10 s, and is expected to fail.

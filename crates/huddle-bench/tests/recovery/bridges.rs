@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use huddle_bench::scenario::Scenario;
+use huddle_bench::sim::run_scenario;
+
 use crate::TestGroup;
 
 impl TestGroup {
@@ -41,5 +44,23 @@ fn voters_that_hear_each_other_only_through_a_customer_keep_ordering() {
                 group.run_for(0.1);
             }
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 490")]
+fn customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores() {
+    let text = "name = 'test'\nduration_s = 60\nradio.hop_count = 2\nload.transfers_per_s = 5\n\
+        group = { members = 16, staff_count = 4, has_full_customers = true }\n\
+        fault = [{ at_s = 10, kind = 'wipe_disk', count = 3, spread_s = 20, duration_s = 1 }]";
+    let reports = [2, 4].map(|seed| run_scenario(&Scenario { seed, ..Scenario::parse(text, &[]).unwrap() }).unwrap());
+    for report in &reports {
+        assert!(report.findings.violations.is_empty() && report.findings.transfers.applied > 100, "{report}");
+    }
+    for report in &reports {
+        assert!(
+            report.findings.transfers.pending == 0 && report.findings.latency_ms.p99 < 10_000.0,
+            "bug 490: {report}"
+        );
     }
 }

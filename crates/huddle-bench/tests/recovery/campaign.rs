@@ -4,18 +4,24 @@ use std::collections::BTreeSet;
 use std::process::Command;
 
 use clap::ValueEnum;
-use huddle_bench::campaign::{FailureKind, Summary, generate_scenario, run_trial};
+use huddle_bench::campaign::{FailureKind, Family, Summary, generate_scenario, run_trial};
 use huddle_bench::scenario::{Behavior, FaultKind, Scenario};
 use huddle_radio::RadioConfig;
 use rayon::prelude::*;
 
 const FAULT_KIND_COUNT: usize = 12;
 
-/// Runs `scenarios` in parallel, and asserts that none fails.
-fn run_sweep(scenarios: impl Iterator<Item = Scenario> + Send) -> Summary {
+/// Runs `scenarios` in parallel.
+fn run_trials(scenarios: impl Iterator<Item = Scenario> + Send) -> Summary {
     let trials: Vec<Summary> = scenarios.par_bridge().map(|scenario| run_trial(&scenario)).collect();
     let mut summary = Summary::default();
     trials.into_iter().for_each(|trial| summary.merge(trial).unwrap());
+    summary
+}
+
+/// Like [`run_trials`], and asserts that none fails.
+fn run_sweep(scenarios: impl Iterator<Item = Scenario> + Send) -> Summary {
+    let summary = run_trials(scenarios);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     summary
 }
@@ -53,10 +59,31 @@ fn random_scenarios_of_1_to_20_members_keep_every_promise_and_converge() {
     }
 }
 
+/// Some of these runs miss their derived limits (bug 1361), so only violations and stuck runs fail the test.
+#[test]
+fn random_mixes_and_stalls_keep_every_promise_and_converge() {
+    let mixes = (0..8).map(|seed| Family::Mix.generate_scenario(seed, Some(4 + seed as usize)));
+    let stalls = (8..32).map(|seed| Family::Stall.generate_scenario(seed, Some(2 + seed as usize % 10)));
+    let summary = run_trials(mixes.chain(stalls));
+    assert!(summary.failures.iter().all(|failure| failure.kind == FailureKind::Slow), "{:#?}", summary.failures);
+    for name in ["contention", "neighbors", "stalls", "runs_with_limits", "audited_receipts", "fault.sleep"] {
+        assert!(summary.counts.contains_key(name), "{name} is 0: {summary}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 1361")]
+fn random_mixes_meet_their_derived_limits() {
+    let Summary { failures, .. } = run_trials((0..24).map(|seed| Family::Mix.generate_scenario(seed, Some(7))));
+    assert!(failures.iter().all(|failure| failure.kind == FailureKind::Slow), "{failures:#?}");
+    assert!(failures.is_empty(), "bug 1361: {failures:#?}");
+}
+
 #[test]
 fn generated_scenarios_replay_from_their_files_and_end_healed() {
     let scenarios = Vec::from_iter((0..5000).map(|seed| generate_scenario(seed, None)));
-    for scenario in &scenarios {
+    let others = Vec::from_iter((0..2000).map(|seed| Family::from_seed(seed).generate_scenario(seed, None)));
+    for scenario in scenarios.iter().chain(&others) {
         assert_eq!(Scenario::parse(&toml::to_string(scenario).unwrap(), &[]).unwrap(), *scenario);
         for fault in &scenario.faults {
             assert!(fault.at_s + fault.spread_s + fault.duration_s.unwrap_or(0.0) < scenario.duration_s);
@@ -86,6 +113,7 @@ fn a_run_is_slow_if_it_converges_late_and_stuck_if_it_never_does() {
         ("fault = [{at_s = 1, kind = 'pause', count = 2, duration_s = 60}]", None),
         ("fault = [{at_s = 1, kind = 'pause', count = 2, duration_s = 100}]", Some(FailureKind::Slow)),
         ("fault = [{at_s = 1, count = 2}]", Some(FailureKind::Stuck)),
+        ("limits = {'latency_ms.p99' = 10}", Some(FailureKind::Slow)),
         ("radio.loss = 1", Some(FailureKind::Stuck)),
     ];
     for (setting, expected) in cases {
