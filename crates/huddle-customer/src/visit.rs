@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::frame::{Frame, Open, Part, Query, Service, SourceQuery, Subject};
 use crate::inquiry::{Inquiry, Question};
-use crate::presence::{Presence, StallState};
+use crate::presence::{PRESENCE_TIMEOUT, Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
 use crate::seal::Session;
 
@@ -423,7 +423,15 @@ impl Visit {
         // However many requests a payer has, its queries slow down with the time for which none was answered.
         let interval = ((self.queried_at - self.answered_at) / 2).clamp(BATCH_INTERVAL, MAX_RETRY_INTERVAL);
         let is_paced = requests().count() + usize::from(self.hello.is_some()) > 1 && !is_full;
-        Some(if is_paced { due_at.max(self.queried_at + interval) } else { due_at })
+        let mut paced_at = self.queried_at + interval;
+        // A request is sent only while the stall is present, so pacing must not outlast an answer to the last query.
+        let expiry = self.presence.get_expiry();
+        if expiry >= self.queried_at + PRESENCE_TIMEOUT
+            && requests().any(|inquiry| inquiry.should_send_request && !inquiry.has_shares())
+        {
+            paced_at = paced_at.min(expiry.saturating_sub(PRESENCE_TIMEOUT / 2));
+        }
+        Some(if is_paced { due_at.max(paced_at) } else { due_at })
     }
 
     fn get_hello_time(&self) -> Option<Instant> {

@@ -670,3 +670,19 @@ fn chain_from_the_founder_alone_does_not_replace_a_pinned_roster() {
     stall.run_for(Duration::from_secs(10));
     assert_eq!((stall.get_takings(), stall.outputs.len()), (100, 0));
 }
+
+/// Bug 1360. The queries of several unanswered requests are further apart than an answer shows the stall to be present.
+#[test]
+fn several_requests_that_an_outage_delayed_are_sent_once_the_stall_answers() {
+    for staff_count in [1, 4] {
+        let mut stall = Stall::open(staff_count);
+        let requests = [0, 1].map(|index| stall.sign_request(&issue_ticket(index), index, 0, 100));
+        stall.absent = vec![CUSTOMER];
+        requests.iter().for_each(|request| stall.submit_request(request));
+        stall.run_for(Duration::from_secs(9));
+        stall.absent.clear();
+        for _ in requests {
+            assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }), "{staff_count} staff");
+        }
+    }
+}
