@@ -91,7 +91,9 @@ impl Group {
         }
         match kind {
             FaultKind::Partition | FaultKind::Degrade | FaultKind::ClockSkew => {
-                self.get_member_mut(node).conditions.insert(kind);
+                let member = self.get_member_mut(node);
+                member.conditions.insert(kind);
+                member.has_stepped_clock |= kind == FaultKind::ClockSkew;
                 self.set_condition(node, kind, Some(planned));
             }
             FaultKind::Leave | FaultKind::Sleep => {

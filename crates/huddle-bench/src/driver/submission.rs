@@ -123,7 +123,8 @@ impl Group {
         if code == "unreachable" && self.members[&node].is_light && !self.members[&node].unacknowledged.contains(&id) {
             return;
         }
-        let is_lapsed = code == "lapsed" && self.analysis.can_have_lapsed(id, time.0);
+        let can_lapse_early = self.members[&node].is_light && self.members[&node].has_stepped_clock;
+        let is_lapsed = code == "lapsed" && (can_lapse_early || self.analysis.can_have_lapsed(id, time.0));
         let is_permanent = is_dissolved
             || is_lapsed
             || code == "unknown_account" && self.members[&payment.payee].presence == Presence::Gone;
