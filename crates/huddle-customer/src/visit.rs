@@ -317,8 +317,10 @@ impl Visit {
     fn handle_open(&mut self, now: Instant, peer: PeerId, open: Open) {
         self.voter_peers.insert(open.voter_index, peer);
         let was_unheard = self.get_stall_state(now) == StallState::Unheard;
+        // At the slowest retries, loss can keep a quorum from answering in one round for longer than the silence timeout.
+        self.active_at = now;
         if self.presence.handle_open(now, &open) {
-            (self.active_at, self.hello) = (now, self.hello.map(|_| (now, 0)));
+            self.hello = self.hello.map(|_| (now, 0));
         }
         if open.service == Service::Overloaded {
             let due_at = now + self.presence.get_expected_wait().mul_f64(self.rng.random_range(0.5..1.0));

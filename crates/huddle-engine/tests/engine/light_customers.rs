@@ -686,3 +686,18 @@ fn several_requests_that_an_outage_delayed_are_sent_once_the_stall_answers() {
         }
     }
 }
+
+/// Bug 1360. A stall of which only some voters are heard is not silent.
+#[test]
+fn retries_outlast_the_deadline_while_a_minority_of_the_voters_answers() {
+    let mut stall = Stall::open(4);
+    let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+    stall.absent = vec![CUSTOMER];
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(5));
+    (stall.absent, stall.muted) = (Vec::new(), vec![2, 3]);
+    stall.run_for(Duration::from_secs(2 * u64::from(TIMEOUT_S)));
+    assert!(stall.outputs.is_empty());
+    stall.muted.clear();
+    assert!(!matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+}
