@@ -42,5 +42,4 @@ After 1,000 stalls the process had its initial descriptors and threads. Neither 
 - `GET /v1/groups` lists every visited stall. The wallet's home screen reads it, and so does a command that may select one. That is not measured. A start reads all rows.
 - A refund by a stall whose till is then lost never reaches the device, because no quorum signs it. It is the ticket's leftover at settlement.
 - Of two devices of one key that spend a top-up without a refresh between them, the second gets `draw_overlap`, and must pay with a new id.
-- A code's failover stalls are ignored.
 - The audit's stall workload still uses `--with-ledger`, because its checker reads each customer's log.

@@ -55,7 +55,7 @@ Only the chosen options were built, so the figures of the others are arithmetic 
 | Not considered | A ticket or top-up pays one stall through an account or through requests, never both. | Otherwise the stall could hold twice its value. |
 | Not considered | `settle --top-ups` | A top-up is first ordered when it is spent, so an unused one is in no statement. |
 | Without a quorum, one staff device answers with a Merkle path. | Not built | Such a request stays unanswered, and its value held, until settlement. |
-| A retry at a failover stall names its first attempt. | Not built | The code has room for two further stalls. |
+| A retry at a failover stall names its first attempt. | Not built | See [till failover](till-failover.md). |
 | Staff are told to reopen from 400,000 entries on. | Not built | The stall dissolves at 500,000 with no warning, and its sales can then not be refunded. |
 
 ## Measurements

@@ -29,6 +29,8 @@ pub fn observe_devices(world: &mut World) {
 pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
     world.groups.iter().position(|group| group.id == status.group_id).unwrap_or_else(|| {
         let vendor_key = status.stall.as_ref().and_then(|stall| stall.vendor);
+        // A customer can show a failover stall before its till is observed.
+        let founder = status.stall.as_ref().map_or(status.key, |stall| stall.till);
         world.groups.push(KnownGroup {
             id: status.group_id,
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
@@ -38,12 +40,7 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             member_devices: Default::default(),
             intact_members: Default::default(),
             roster: (status.epoch, status.voters.clone()),
-            members: world
-                .users
-                .iter()
-                .position(|user| user.key == status.key && !status.is_customer)
-                .into_iter()
-                .collect(),
+            members: world.users.iter().position(|user| user.key == founder).into_iter().collect(),
         });
         world.groups.len() - 1
     })

@@ -125,7 +125,8 @@ impl Error {
     /// Returns whether the tickets cannot cover what the balance lacks. A refund or any other credit may change that.
     pub(crate) fn is_shortfall(&self) -> bool {
         use Rejection::{
-            DrawLimitExceeded, DrawOverlap, TicketBlocked, TicketRestricted, TicketUsed, TicketVisitLimit,
+            DrawLimitExceeded, DrawOverlap, TicketBlocked, TicketCapExceeded, TicketRestricted, TicketUsed,
+            TicketVisitLimit,
         };
         matches!(
             self,
@@ -136,6 +137,7 @@ impl Error {
                             DrawLimitExceeded
                                 | DrawOverlap
                                 | TicketBlocked
+                                | TicketCapExceeded
                                 | TicketRestricted
                                 | TicketUsed
                                 | TicketVisitLimit

@@ -99,6 +99,7 @@ impl Ledger {
         }
         let net_drawn = account.get_net_drawn(&ticket.key) + i128::from(credit);
         ensure(net_drawn <= ticket.value.into(), Rejection::InsufficientFunds)?;
+        ensure(self.genesis.is_within_ticket_cap(net_drawn), Rejection::TicketCapExceeded)?;
         // Version 2 limits the sum of a ticket's draws.
         ensure(is_v3 || net_drawn <= self.genesis.draw_limit.into(), Rejection::DrawLimitExceeded)?;
         Ok(credit)

@@ -138,7 +138,9 @@ impl Ledger {
         }
         ensure(!self.sales.is_drawn(draw.source, draw.get_range()), Rejection::DrawOverlap)?;
         let net_drawn = self.sales.get_source_status(&draw.source).net_drawn;
-        ensure(net_drawn.saturating_add(draw.amount) <= draw.value, Rejection::InsufficientFunds)
+        let net_drawn = net_drawn.saturating_add(draw.amount);
+        ensure(net_drawn <= draw.value, Rejection::InsufficientFunds)?;
+        ensure(draw.is_top_up || self.genesis.is_within_ticket_cap(net_drawn.into()), Rejection::TicketCapExceeded)
     }
 
     fn append_index_entry(&mut self, entry: IndexEntry) {

@@ -230,40 +230,41 @@ impl Customer {
         })
     }
 
-    /// Asks the stall and returns true if the purchase `id` would otherwise be refused or shown as withdrawn, although a refund
-    /// may cover it or another device of the key may have paid it. [`VisitReader::get_balance`] shows when that has ended or
-    /// timed out.
+    /// Asks the stall if the purchase `id` would otherwise be refused or shown as withdrawn, although a refund
+    /// may cover it or another device of the key may have paid it. Returns until when to wait for
+    /// [`VisitReader::get_balance`] to show the end of that.
     pub fn refresh_before_purchase(
         &self,
         context: &Context,
         code: &StallCode,
         id: &SubmissionId,
         order: &Order,
-    ) -> Result<bool> {
+    ) -> Result<Option<Instant>> {
         let group_id = code.genesis.compute_group_id();
         let stored = context.store.lock_tables().customer.get_purchases(group_id).by_id.get(id).cloned();
         let record = if VisitReader::check_repetition(context, group_id, id, &order.request)? {
             match stored.filter(|record| order.may_be_foreign && record.depends_on_other_device()) {
-                None => return Ok(false),
+                None => return Ok(None),
                 record => record,
             }
         } else {
             match check_funds(context, code, group_id, order, false) {
-                Ok(true) => return Ok(false),
+                Ok(true) => return Ok(None),
                 _ if order.may_be_foreign => {
                     Some(PurchaseRecord::new(id.clone(), 0, order.clone(), context.read_wall_clock()))
                 }
                 Ok(false) => None,
-                Err(_) => return Ok(false),
+                Err(_) => return Ok(None),
             }
         };
+        let deadline = context.environment.read_monotonic() + REFRESH_TIMEOUT;
         self.update_stall(context, group_id, |state, now| {
             record_code(state, context, group_id, code);
-            state.refresh_deadlines.insert(now + REFRESH_TIMEOUT);
-            context.environment.schedule_deadline(now + REFRESH_TIMEOUT);
+            state.refresh_deadlines.insert(deadline);
+            context.environment.schedule_deadline(deadline);
             refresh_stall(state, context, group_id, now, Vec::from_iter(record))
         })?;
-        Ok(true)
+        Ok(Some(deadline))
     }
 
     /// Stores the purchase `id`, unless it is stored, and pays once the stall answers. `code` must be verified.

@@ -43,6 +43,9 @@ pub struct Genesis {
     /// The parameters that version 2 lacks.
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub extension: GenesisExtension,
+    /// The most that one ticket may pay this stall in all, less its refunds. Only a [`crate::VendorIdentity`] sets it.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub ticket_cap: Option<Amount>,
 }
 
 /// The version of the rules by which a group orders and executes. It never changes after genesis.
@@ -69,21 +72,44 @@ pub struct GenesisExtension {
     pub can_ticket_holders_vote: bool,
 }
 
+/// The binary form of `version` and `ticket_cap`. Without a cap it is that of [`GroupVersion`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum VersionTag {
+    V2,
+    V3,
+    V4,
+    V5,
+    CappedV5(Amount),
+}
+
 /// The marker is a `min_voters` of 0.
 impl Extensible for Genesis {
-    type Extension = (GroupVersion, u8, GenesisExtension);
+    type Extension = (VersionTag, u8, GenesisExtension);
 
     fn split_extension(&self) -> Option<(Self, Self::Extension)> {
+        let tag = match self.version {
+            GroupVersion::V2 => VersionTag::V2,
+            GroupVersion::V3 => VersionTag::V3,
+            GroupVersion::V4 => VersionTag::V4,
+            GroupVersion::V5 => self.ticket_cap.map_or(VersionTag::V5, VersionTag::CappedV5),
+        };
         (self.is_v3() || self.has_marker())
-            .then(|| (Self { min_voters: 0, ..self.clone() }, (self.version, self.min_voters, self.extension.clone())))
+            .then(|| (Self { min_voters: 0, ..self.clone() }, (tag, self.min_voters, self.extension.clone())))
     }
 
     fn has_marker(&self) -> bool {
         self.min_voters == 0
     }
 
-    fn join_extension(self, (version, min_voters, extension): Self::Extension) -> Self {
-        Self { min_voters, version, extension, ..self }
+    fn join_extension(self, (tag, min_voters, extension): Self::Extension) -> Self {
+        let (version, ticket_cap) = match tag {
+            VersionTag::V2 => (GroupVersion::V2, None),
+            VersionTag::V3 => (GroupVersion::V3, None),
+            VersionTag::V4 => (GroupVersion::V4, None),
+            VersionTag::V5 => (GroupVersion::V5, None),
+            VersionTag::CappedV5(cap) => (GroupVersion::V5, Some(cap)),
+        };
+        Self { min_voters, version, extension, ticket_cap, ..self }
     }
 }
 
@@ -101,6 +127,9 @@ pub enum InvalidGenesis {
     /// A version-2 genesis record cannot encode `extension`.
     #[error("a version-2 group must not set a version-3 parameter")]
     Extension,
+    /// No vendor identity of a version-5 stall signs `ticket_cap`.
+    #[error("ticket_cap needs a version-5 stall with a vendor identity")]
+    TicketCap,
     /// The [`VendorProof`] does not verify.
     #[error("the vendor identity is not signed by the issuer for this stall")]
     Vendor,
@@ -130,6 +159,7 @@ impl Genesis {
             min_voters: Self::DEFAULT_MIN_VOTERS,
             version: GroupVersion::V5,
             extension: GenesisExtension::default(),
+            ticket_cap: None,
         }
     }
 
@@ -177,6 +207,9 @@ impl Genesis {
         if self.credit_limit.max(self.draw_limit) > MAX_AMOUNT {
             return Err(InvalidGenesis::Limit);
         }
+        if self.ticket_cap.is_some() && !(self.is_v5() && self.extension.vendor.is_some()) {
+            return Err(InvalidGenesis::TicketCap);
+        }
         if !self.is_v3() && self.extension != GenesisExtension::default() {
             return Err(InvalidGenesis::Extension);
         }
@@ -193,6 +226,11 @@ impl Genesis {
     /// Returns whether an account that `credential` opens is a customer, which pays without a vote.
     pub fn admits_as_customer(&self, credential: &Credential) -> bool {
         matches!(credential, Credential::Ticket(_)) && self.is_v3() && !self.extension.can_ticket_holders_vote
+    }
+
+    /// Returns whether one ticket may have paid this stall `net_drawn` in all.
+    pub fn is_within_ticket_cap(&self, net_drawn: i128) -> bool {
+        self.ticket_cap.is_none_or(|cap| net_drawn <= cap.into())
     }
 
     /// Returns whether `ticket` names this group's issuer and currency. It checks no signature.

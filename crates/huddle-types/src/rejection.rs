@@ -123,6 +123,8 @@ pub enum Rejection {
     RepeatedId,
     /// another device of this key may have paid this id with another code of this vendor; check there, then use a new id
     AmbiguousId,
+    /// this stall takes no more from the ticket, which keeps its value elsewhere; pay less, or add another ticket
+    TicketCapExceeded,
 }
 
 impl Rejection {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::extension::{self, Extensible, define_extensible_encoding};
 use crate::text_form::{TextFormError, decode_text, define_text_form, encode_text};
 use crate::{
     Amount, Currency, Genesis, GroupId, Hash, Invite, KeySeed, Memo, Name, Position, PublicKey, SecretKey, Signature,
@@ -11,6 +12,7 @@ use crate::{
 /// The issuer's permission to open stalls under `name`, whose takings it pays to the vendor's key. Whoever has it can
 /// open one. `Display` and `FromStr` use `huddle-vendor:...`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VendorIdentity {
     /// The key that signed the identity, and whose tickets the stalls accept.
     pub issuer: PublicKey,
@@ -24,8 +26,32 @@ pub struct VendorIdentity {
     pub seed: KeySeed,
     /// The issuer's signature.
     pub signature: Signature,
+    /// The [`Genesis::ticket_cap`] of each stall.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub ticket_cap: Option<Amount>,
 }
 
+/// No valid `draw_limit` has this bit.
+const TICKET_CAP_MARKER: Amount = 1 << 63;
+
+impl Extensible for VendorIdentity {
+    type Extension = Option<Amount>;
+
+    fn split_extension(&self) -> Option<(Self, Self::Extension)> {
+        (self.ticket_cap.is_some() || self.has_marker())
+            .then(|| (Self { draw_limit: self.draw_limit | TICKET_CAP_MARKER, ..self.clone() }, self.ticket_cap))
+    }
+
+    fn has_marker(&self) -> bool {
+        self.draw_limit & TICKET_CAP_MARKER != 0
+    }
+
+    fn join_extension(self, ticket_cap: Self::Extension) -> Self {
+        Self { draw_limit: self.draw_limit & !TICKET_CAP_MARKER, ticket_cap, ..self }
+    }
+}
+
+define_extensible_encoding!(VendorIdentity);
 define_text_form!(VendorIdentity, "vendor");
 
 /// Shows that the holder of a [`VendorIdentity`] opened the stall whose genesis record holds this proof.
@@ -33,7 +59,7 @@ define_text_form!(VendorIdentity, "vendor");
 pub struct VendorProof {
     /// The vendor's key, to which settlement pays the takings.
     pub key: PublicKey,
-    /// The issuer's signature over `key` and the genesis record's name, currency and draw limit.
+    /// The issuer's signature over `key` and the genesis record's name, currency, draw limit and ticket cap.
     pub issuer_signature: Signature,
     /// The stall that this one replaces. Settlement reports it if its statement is missing.
     pub previous_group: Option<GroupId>,
@@ -41,8 +67,17 @@ pub struct VendorProof {
     pub signature: Signature,
 }
 
-fn compute_identity_digest(key: &PublicKey, name: &Name, currency: &Currency, draw_limit: Amount) -> Hash {
-    Hash::compute("huddle/vendor", &(key, name, currency, draw_limit))
+fn compute_identity_digest(
+    key: &PublicKey,
+    name: &Name,
+    currency: &Currency,
+    draw_limit: Amount,
+    ticket_cap: Option<Amount>,
+) -> Hash {
+    match ticket_cap {
+        None => Hash::compute("huddle/vendor", &(key, name, currency, draw_limit)),
+        Some(cap) => Hash::compute("huddle/capped-vendor", &(key, name, currency, draw_limit, cap)),
+    }
 }
 
 fn compute_stall_digest(genesis: &Genesis, previous_group: Option<GroupId>) -> Hash {
@@ -54,15 +89,36 @@ fn compute_stall_digest(genesis: &Genesis, previous_group: Option<GroupId>) -> H
 impl VendorIdentity {
     /// Issues an identity. `seed` must come from a cryptographic random number generator.
     pub fn issue(name: Name, currency: Currency, draw_limit: Amount, seed: KeySeed, issuer: &SecretKey) -> Self {
-        let digest = compute_identity_digest(&seed.to_secret_key().get_public_key(), &name, &currency, draw_limit);
-        Self { issuer: issuer.get_public_key(), name, currency, draw_limit, seed, signature: issuer.sign(&digest) }
+        Self::issue_with_cap(name, currency, draw_limit, None, seed, issuer)
+    }
+
+    /// Like [`Self::issue`], for stalls that take at most `ticket_cap` from one ticket.
+    pub fn issue_with_cap(
+        name: Name,
+        currency: Currency,
+        draw_limit: Amount,
+        ticket_cap: Option<Amount>,
+        seed: KeySeed,
+        issuer: &SecretKey,
+    ) -> Self {
+        let digest =
+            compute_identity_digest(&seed.to_secret_key().get_public_key(), &name, &currency, draw_limit, ticket_cap);
+        Self {
+            issuer: issuer.get_public_key(),
+            name,
+            currency,
+            draw_limit,
+            seed,
+            signature: issuer.sign(&digest),
+            ticket_cap,
+        }
     }
 
     /// Returns the identity with which the stall of `genesis` was opened, if `seed` is its vendor's.
     pub fn from_genesis(genesis: &Genesis, seed: KeySeed) -> Option<Self> {
         let proof = genesis.extension.vendor.as_ref()?;
-        let Genesis { issuer, name, currency, draw_limit, .. } = genesis.clone();
-        Some(Self { issuer, name, currency, draw_limit, seed, signature: proof.issuer_signature })
+        let Genesis { issuer, name, currency, draw_limit, ticket_cap, .. } = genesis.clone();
+        Some(Self { issuer, name, currency, draw_limit, seed, signature: proof.issuer_signature, ticket_cap })
             .filter(|identity| identity.get_key() == proof.key)
     }
 
@@ -80,6 +136,7 @@ impl VendorIdentity {
             currency: self.currency.clone(),
             credit_limit: 0,
             draw_limit: self.draw_limit,
+            ticket_cap: self.ticket_cap,
             ..genesis
         };
         let signature = self.seed.to_secret_key().sign(&compute_stall_digest(&genesis, previous_group));
@@ -92,7 +149,13 @@ impl VendorIdentity {
 impl VendorProof {
     /// Returns whether the issuer of `genesis` signed this vendor with its parameters, and the vendor signed `genesis`.
     pub fn verify(&self, genesis: &Genesis, verifier: &dyn Verifier) -> bool {
-        let digest = compute_identity_digest(&self.key, &genesis.name, &genesis.currency, genesis.draw_limit);
+        let digest = compute_identity_digest(
+            &self.key,
+            &genesis.name,
+            &genesis.currency,
+            genesis.draw_limit,
+            genesis.ticket_cap,
+        );
         genesis.credit_limit == 0
             && genesis.get_takings_account().is_some()
             && genesis.founder_name == genesis.name

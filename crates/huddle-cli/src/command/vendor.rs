@@ -42,6 +42,9 @@ pub struct VendorCommand {
     /// The most that one payment may draw from tickets, in major units [default: 10,000 minor units]
     #[arg(long, value_name = "AMOUNT")]
     draw_limit: Option<String>,
+    /// The most that one ticket may pay one stall in all, in major units; a copied ticket then costs each stall at most that
+    #[arg(long, value_name = "AMOUNT")]
+    ticket_cap: Option<String>,
     /// Also draw the text as a QR code
     #[arg(long, conflicts_with = "csv")]
     qr: bool,
@@ -50,10 +53,26 @@ pub struct VendorCommand {
 impl VendorCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         let (key, currency) = self.signing.load_key_and_currency()?;
-        let draw_limit = self.draw_limit.as_deref().map(|text| currency.parse_amount(text)).transpose();
-        let draw_limit = draw_limit.map_err(|error| build_error("invalid_amount", error))?;
-        let draw_limit = draw_limit.unwrap_or(GroupSettings::default().draw_limit);
-        let issue = |name| VendorIdentity::issue(name, currency.clone(), draw_limit, KeySeed(rand::random()), &key);
+        let parse_amount = |text: &Option<String>| {
+            let amount = text.as_deref().map(|text| currency.parse_amount(text)).transpose();
+            amount.map_err(|error| build_error("invalid_amount", error))
+        };
+        let draw_limit = parse_amount(&self.draw_limit)?.unwrap_or(GroupSettings::default().draw_limit);
+        let ticket_cap = parse_amount(&self.ticket_cap)?;
+        ensure!(
+            ticket_cap != Some(0),
+            build_error("invalid_amount", "--ticket-cap is zero, so no ticket could pay; omit it for no cap")
+        );
+        let issue = |name| {
+            VendorIdentity::issue_with_cap(
+                name,
+                currency.clone(),
+                draw_limit,
+                ticket_cap,
+                KeySeed(rand::random()),
+                &key,
+            )
+        };
         if let Some((input_file, output_file)) = self.csv.as_ref().zip(self.output_file.as_ref()) {
             let _lock = lock_parent_directory(output_file);
             check_absent(output_file)?;
@@ -131,6 +150,10 @@ fn write_identities(context: &Context, output_file: &Path, identities: &[VendorI
         extend_cells([escape_text(each.name.as_str()), each.get_key().to_string(), each.to_string()], row)
     });
     write_file(output_file, encode_sheet(&extend_cells(header.map(str::to_owned), &sheet.header), rows))?;
-    let text = format!("Issued {} vendor identities to {}.", identities.len(), output_file.display());
+    let mut text = format!("Issued {} vendor identities to {}.", identities.len(), output_file.display());
+    if let Some((cap, first)) = identities.first().and_then(|first| Some((first.ticket_cap?, first))) {
+        let total = first.currency.format_money(i128::from(cap) * identities.len() as i128);
+        text += &format!(" With one stall each, all copies of one ticket can spend at most {total}.");
+    }
     context.output.print_value(&json!({ "row_count": identities.len() }), text)
 }

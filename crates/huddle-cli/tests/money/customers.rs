@@ -139,7 +139,7 @@ async fn printed_code_keeps_selling_while_one_of_three_staff_devices_runs() {
     let price_code = uma.run_line("stall price 3").await["code"].take();
     market.ada.run_line(format!("buy {} 3", price_code.as_str().unwrap())).await;
     wait_for_stalls(&uma, 2).await;
-    assert!(uma.run_text(&["stall", "sales"]).await.contains("3.00 EUR"));
+    wait_until(async || uma.run_text(&["stall", "sales"]).await.contains("3.00 EUR")).await;
     uma.expect_error(&["refund", "0"], "ambiguous_group").await;
 
     sam.process.pause().unwrap();
@@ -165,6 +165,26 @@ async fn printed_code_keeps_selling_while_one_of_three_staff_devices_runs() {
         wait_until(async || phone.run_line(&line).await["is_closed"] == true).await;
     }
     assert_eq!(market.settle_files("all").await, (0, "9.00".to_owned(), "41.00".to_owned()));
+}
+
+#[tokio::test]
+async fn ticket_cap_limits_each_ticket_under_both_kinds_of_code_until_a_refund() {
+    for code_line in [&["invite", "--stall"][..], &["invite", "--stall", "--with-ledger"]] {
+        let Market { operator, network, ada, till: _till, .. } = Market::start(Network::start().await).await;
+        let line = "issuer vendor --csv applications.csv --output capped.csv --key issuer.key --ticket-cap 20";
+        assert!(operator.run_text(line).await.contains("can spend at most 20.00 EUR"));
+        let till = network.start_phone("Capped").await;
+        till.run_line(format!("stall open {}", operator.read_csv("capped.csv")[0]["vendor"])).await;
+        let code = till.run_text(code_line).await.trim().to_owned();
+        let position = ada.run_line(format!("buy {code} 15")).await["position"].take();
+        till.run_line(format!("refund {position} 1")).await;
+        ada.run_line(format!("buy {code} 6")).await;
+        ada.expect_error(&["buy", &code, "1"], "ticket_cap_exceeded").await;
+        ada.run_line(format!("ticket add {}", operator.read_csv("tickets.csv")[1]["ticket"])).await;
+        ada.run_line(format!("buy {code} 20")).await;
+        ada.expect_error(&["buy", &code, "1"], "ticket_cap_exceeded").await;
+        till.wait_for_balance(4000).await;
+    }
 }
 
 #[tokio::test]

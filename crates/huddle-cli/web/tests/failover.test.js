@@ -91,6 +91,23 @@ test("a payment that waits for a lost till is named at the vendor's new stall, w
   await waitForText(page, "Expecting a refund?");
 });
 
+test("a signed payment to a lost till is not shown as paid, and paying again needs consent", async (context) => {
+  const { till, staff, customer, code } = await openStallWithStaff(context);
+  customer.maxSentBytes = 150;
+  await customer.runLine(`buy ${code} 6 --no-wait --lapse-after=600`);
+  await waitUntil(async () => (await customer.runJson("purchases")).purchases[0].state === "unanswered");
+  await till.killNode();
+  customer.maxSentBytes = Infinity;
+  await staff.runLine("stall reopen");
+  const page = await customer.openWallet();
+  await payCode(page, await staff.runLine("invite --stall"), "4");
+  await waitForDialogText(page, "6.00 EUR at another till of “Tacos” may be paid. Ask the vendor first");
+  await page.getByLabel("Leave that till and pay here").check();
+  await submitForm(page);
+  await readOrder(page, "4.00 EUR");
+  await waitForText(page, "Left on your ticket40.00 EUR");
+});
+
 test("a price code's dialog names a sale of its amount by the printed code, and the till cannot pay itself", async (context) => {
   const { till, customer, code } = await openStall(context);
   const page = await till.openWallet();

@@ -147,38 +147,39 @@ test("staff block a lost ticket, which then pays nothing", async () => {
   await saveScreenshot(finder, "blocked-ticket");
 });
 
-test("a payment to a lost till is not shown as paid, and a staff phone reopens the stall", async () => {
+test("a staff phone takes a payment for the lost till, and then reopens the stall", async () => {
   till.node.kill("SIGKILL");
   await pasteCode(cy, "Add a prepaid ticket", await issueCode("ticket", "30"));
   await payStall(cy, sam, "6");
   await cy.getByText("Not paid yet").waitFor();
   await saveScreenshot(cy, "order-pending");
+  await waitForItem(sam, "Sales", (await readOrder(cy, "6.00 EUR"))[0] ?? "", "+6.00 EUR");
 
   await selectTab(sam, "More");
-  await sam.getByText("Takings22.00 EUR").waitFor();
+  await sam.getByText("Takings28.00 EUR").waitFor();
   await saveScreenshot(sam, "stall-details");
   await clickButton(sam, "Reopen on this device");
   await submitForm(sam);
   await waitForItem(sam, "Sales", "No sales yet");
   await payStall(cy, sam, "4");
-  await cy.getByRole("alert").getByText("may be paid already").waitFor();
-  await cy.keyboard.press("Escape");
-  await clickButton(cy, "Leave this stall");
-  await submitForm(cy);
-  await cy.getByRole("dialog").waitFor({ state: "hidden" });
-  await payStall(cy, sam, "4");
   const [order = ""] = await readOrder(cy, "4.00 EUR");
   await waitForItem(sam, "Sales", order, "+4.00 EUR");
 });
 
-test("the operator pays the vendor for both stalls from the statements that the wallet saves", async () => {
+test("the operator pays the vendor for all three stalls from the statements that the wallet saves", async () => {
   await selectTab(sam, "More");
   await clickButton(sam, "Close the stall");
   await submitForm(sam);
   await clickButton(sam, "Closing statement");
   await waitForItem(sam, "Balances", "Tia’s Tacos", "The operator pays 4.00 EUR");
   await saveScreenshot(sam, "stall-statement");
-  const paths = [await downloadFile(sam, "Save the statement"), await downloadFile(sam, "Save the earlier statement")];
+  const paths = [await downloadFile(sam, "Save the statement")];
+  for (const index of [0, 1]) {
+    const button = sam.getByRole("button", { name: "Save the earlier statement" });
+    await button.nth(1).waitFor();
+    const [download] = await Promise.all([sam.waitForEvent("download"), button.nth(index).click()]);
+    paths.push(await download.path());
+  }
   // The stall of the lost till is not closed.
   const failure = await runCommand("settle", ...paths, "--issuer", issuer, "--top-ups", topUpsPath, "--json").catch(
     (error) => error,
@@ -189,6 +190,6 @@ test("the operator pays the vendor for both stalls from the statements that the 
   const payouts = settlement.currencies[0].payouts;
   assert.deepEqual(
     payouts.map(({ key, name, amount, is_vendor: isVendor }) => (isVendor ? [name, key, amount] : [amount])).sort(),
-    [[2000], ["Tia’s Tacos", vendor.vendor_key, 2600]],
+    [[2000], ["Tia’s Tacos", vendor.vendor_key, 3200]],
   );
 });

@@ -107,7 +107,12 @@ export async function openPurchaseForm(code, preview, ticket) {
     const { draw_limit: limit = 0 } = settings;
     const limitHint =
       !price && spendable > limit ? `. Tickets pay at most ${formatMoney(limit, settings)} at once here.` : "";
-    hint.textContent = `${formatMoney(spendable, settings)} left to spend${ticket ? " with this ticket" : ""}${limitHint}`;
+    const cap = preview.stall?.ticket_cap;
+    const capHint =
+      cap && spendable > cap
+        ? `${limitHint ? "" : "."} One ticket pays at most ${formatMoney(cap, settings)} in all here.`
+        : "";
+    hint.textContent = `${formatMoney(spendable, settings)} left to spend${ticket ? " with this ticket" : ""}${limitHint}${capHint}`;
   };
   updateHint(sumFunds({ balance, list }));
   const { field, readAmount } = createAmountField(settings);

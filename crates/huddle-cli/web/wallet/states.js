@@ -23,6 +23,7 @@ const REASON_TEXTS = {
   never_ordered: "The stall was closed first. Nothing was paid.",
   ticket_visit_limit: "This stall takes no more payments from this ticket. Pay with another one.",
   draw_limit_exceeded: "This is above the stall’s limit for one payment. Pay in parts.",
+  ticket_cap_exceeded: "This stall takes no more from this ticket. Pay less, or add another ticket.",
   already_paid: "The earlier attempt was paid, so this one was not.",
   earlier_purchase_applied: "An earlier purchase was paid in the meantime. If you want this one too, pay again.",
   superseded: "A later attempt replaced this one.",

@@ -26,6 +26,10 @@ pub struct StallView {
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     #[cfg_attr(feature = "uniffi", uniffi(default = None))]
     pub failover_for: Option<GroupId>,
+    /// The most that one ticket may pay this stall in all, less its refunds, in minor units.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "uniffi", uniffi(default = None))]
+    pub ticket_cap: Option<u64>,
 }
 
 impl StallView {
@@ -37,6 +41,7 @@ impl StallView {
             vendor: proof.map(|proof| proof.key),
             previous_group: genesis.get_replaced_stall(),
             failover_for: genesis.get_failover_origin(),
+            ticket_cap: genesis.ticket_cap,
         })
     }
 }

@@ -9,7 +9,7 @@ use huddle_ledger::testing::{FOUNDER, Input, TestGroup, create_genesis, derive_k
 use huddle_ledger::{Ledger, VerifiedSaleReceipt};
 use huddle_types::{
     AccountId, Amount, DirectVerifier, Genesis, Item, Operation, Position, Price, Rejection, SaleRefund, SaleRequest,
-    SaleResult, TicketRevocation, TopUp,
+    SaleResult, TicketRevocation, TopUp, VendorIdentity, codec,
 };
 use proptest::prelude::*;
 
@@ -191,6 +191,57 @@ fn request_with_a_closed_ticket_repeats_an_earlier_result_and_keeps_its_own() {
 #[test]
 fn purchase_that_reads_never_ordered_is_not_paid_with_another_ticket() {
     assert_eq!(pay_refused_purchase_with_other_ticket()[1], Some(SaleResult::SourceClosed));
+}
+
+const TICKET_CAP: Amount = 300;
+
+fn create_capped_genesis(index: u128) -> Genesis {
+    let (name, seed) = ("Tacos".parse().unwrap(), huddle_ledger::testing::derive_seed("vendor", 0));
+    VendorIdentity::issue_with_cap(name, Default::default(), 1000, Some(TICKET_CAP), seed, &derive_operator_key())
+        .sign_stall(create_genesis(index), None)
+}
+
+#[test]
+fn ticket_cap_is_part_of_the_id_and_only_the_issuer_sets_it() {
+    let genesis = create_capped_genesis(0);
+    assert_eq!((genesis.check_limits(), codec::decode(&codec::encode(&genesis))), (Ok(()), Ok(genesis.clone())));
+    let identity = VendorIdentity::from_genesis(&genesis, huddle_ledger::testing::derive_seed("vendor", 0)).unwrap();
+    assert_eq!(identity.to_string().parse(), Ok(identity.clone()));
+    for ticket_cap in [None, Some(TICKET_CAP + 1)] {
+        assert_ne!(Genesis { ticket_cap, ..genesis.clone() }.compute_group_id(), genesis.compute_group_id());
+        assert!(
+            VendorIdentity { ticket_cap, ..identity.clone() }
+                .sign_stall(create_genesis(0), None)
+                .check_limits()
+                .is_err()
+        );
+    }
+    assert!(Genesis { ticket_cap: Some(1), ..create_genesis(0) }.check_limits().is_err());
+}
+
+proptest! {
+    /// Copies of one ticket sign any offsets at any stall, and staff refund some sales.
+    #[test]
+    fn cloned_ticket_pays_each_stall_up_to_the_cap_and_no_more(
+        steps in prop::collection::vec((0..3_usize, 0..800_u64, 1..200_u64, 0..4_u64), 1..60),
+    ) {
+        let (mut stalls, ticket) = ([0, 1, 2].map(|index| TestGroup::new(create_capped_genesis(index))), TestSource::issue_ticket(0, 1000));
+        let mut takings = [0; 3];
+        for (index, start, amount, refund_part) in steps {
+            let stall = &mut stalls[index];
+            match stall.carry_sale(&stall.sign_sale(&ticket, start..start + amount)).unwrap() {
+                SaleResult::Applied { position, .. } => {
+                    prop_assert!(takings[index] + amount <= TICKET_CAP);
+                    let refunded = amount * refund_part / 4;
+                    prop_assert!(refunded == 0 || refund_sale(stall, FOUNDER, position, refunded).is_ok());
+                    takings[index] += amount - refunded;
+                }
+                SaleResult::Rejected { reason: Rejection::TicketCapExceeded, .. } => prop_assert!(takings[index] + amount > TICKET_CAP),
+                result => prop_assert!(matches!(result, SaleResult::Rejected { reason: Rejection::DrawOverlap, .. }), "{result:?}"),
+            }
+            prop_assert_eq!(stall.ledger.sales().get_net_total(), i128::from(takings[index]));
+        }
+    }
 }
 
 #[test]

@@ -59,8 +59,8 @@ pub(super) struct Exchange {
     refresh: Option<Refresh>,
     /// When the running refresh started, or the last one ended.
     refreshed_at: Option<Instant>,
-    /// Whether the device's key has joined the stall as a member, once a waiting purchase has needed to know.
-    has_account: Option<bool>,
+    /// Whether the key may have paid ids that the stall's index lacks. It holds only for the purchases that wait now.
+    is_index_incomplete: Option<bool>,
     commit_retry_at: Option<Instant>,
     /// When the next unsigned purchase lapses.
     lapse_at: Option<Instant>,
@@ -98,7 +98,7 @@ impl Exchange {
             outputs,
             refresh,
             refreshed_at,
-            has_account: None,
+            is_index_incomplete: None,
             commit_retry_at,
             lapse_at,
             is_discovering: false,
@@ -216,7 +216,8 @@ impl Exchange {
     pub fn advance(&mut self, context: &Context, now: Instant) -> bool {
         while let Some(output) = self.visit.poll_output() {
             match output {
-                Output::Redirect(code) => self.redirect = Some(code),
+                // A till that returns does not know yet what its failover stall has sold.
+                Output::Redirect(code) => (self.redirect, self.is_index_incomplete) = (Some(code), Some(true)),
                 output => self.outputs.push(output),
             }
         }
@@ -235,6 +236,7 @@ impl Exchange {
         self.lapse_at = unsigned.map(|record| now + get_remaining_time(record, now_ms)).min();
         drop(tables);
         self.visit.set_waiting(now, self.lapse_at.is_some());
+        self.is_index_incomplete = self.is_index_incomplete.filter(|_| self.lapse_at.is_some());
         self.sign_source_queries(context, now);
         if has_changed {
             self.used_at = now;
@@ -259,7 +261,7 @@ impl Exchange {
         };
         let answers = Vec::from_iter(self.outputs.iter().filter_map(find_answer));
         if !answers.is_empty() {
-            self.commit_step(context, |step| step.store_foreign_results(&answers, self.has_account))?;
+            self.commit_step(context, |step| step.store_foreign_results(&answers, self.is_index_incomplete))?;
         }
         let is_top_up_outdated = self.outputs.iter().any(is_top_up_conflict);
         let (mut refresh, mut repeated_ids) = (self.refresh.take(), Vec::new());
@@ -274,7 +276,9 @@ impl Exchange {
                     refresh.sources.remove(&source);
                     refresh.searches.insert(source, (status, Position::MAX));
                 }
-                (Output::AccountStatus { has_account }, _) => self.has_account = Some(has_account),
+                (Output::AccountStatus { has_account }, _) => {
+                    self.is_index_incomplete = self.is_index_incomplete.max(Some(has_account))
+                }
                 (Output::PurchaseStatus { id, .. }, Some(refresh)) => {
                     refresh.purchases.remove(&id);
                     self.query_queued_purchases(context, now, refresh);
@@ -347,7 +351,7 @@ impl Exchange {
         }
         let may_gain_funds = self.refresh.is_some();
         let rows = self.commit_step(context, |step| {
-            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.has_account)
+            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.is_index_incomplete)
         })?;
         for row in &rows {
             if let Row::Purchase(_, record) = row
@@ -360,10 +364,13 @@ impl Exchange {
         let tables = context.store.lock_tables();
         let purchases = tables.customer.get_purchases(self.group_id);
         let is_unsignable = |record: &&PurchaseRecord| {
-            state == StallState::Dissolved || record.order.may_be_foreign && self.has_account == Some(true)
+            state == StallState::Dissolved
+                || record.order.may_be_paid_elsewhere() && self.is_index_incomplete == Some(true)
         };
         self.query_foreign_results(context, now, purchases.iter_unsigned().filter(is_unsignable).cloned().collect());
-        if self.has_account.is_none() && purchases.iter_unsigned().any(|record| record.order.may_be_foreign) {
+        if self.is_index_incomplete.is_none()
+            && purchases.iter_unsigned().any(|record| record.order.may_be_paid_elsewhere())
+        {
             self.visit.query_account(now, context.secret_key.get_public_key());
         }
         Ok(!rows.is_empty())

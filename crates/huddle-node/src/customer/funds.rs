@@ -25,6 +25,8 @@ pub(crate) struct Funds<'a> {
     remainders: Vec<Remainder>,
     has_unconfirmed_ticket: bool,
     are_all_tickets_blocked: bool,
+    /// The value of the tickets that exceeds the stall's cap.
+    capped_value: Amount,
 }
 
 impl<'a> Funds<'a> {
@@ -38,19 +40,19 @@ impl<'a> Funds<'a> {
             remainders.push(Remainder { source, grant, start: used.signed_end.max(foreign.next_offset), amount });
         }
         let accepted = Vec::from_iter(tickets.iter().filter(|held| genesis.accepts_ticket(&held.bearer.ticket)));
+        let mut capped_value: Amount = 0;
         for held in accepted.iter().filter(|held| !held.is_unconfirmed) {
             let (source, grant) = held.bearer.ticket.to_source();
-            remainders.push(Remainder {
-                source,
-                grant,
-                start: held.get_signed_end(),
-                amount: held.get_remaining_value(),
-            });
+            let (used, value) = (purchases.get_source_use(&source), held.get_remaining_value());
+            let amount = genesis.ticket_cap.map_or(value, |cap| value.min(cap.saturating_sub(used.paid + used.held)));
+            capped_value = capped_value.saturating_add(value - amount);
+            remainders.push(Remainder { source, grant, start: held.get_signed_end(), amount });
         }
         remainders.sort_by_key(|remainder| purchases.get_source_use(&remainder.source).refusal_count);
         Self {
             genesis,
             remainders,
+            capped_value,
             has_unconfirmed_ticket: accepted.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0),
             are_all_tickets_blocked: !accepted.is_empty() && accepted.iter().all(|held| held.is_blocked),
         }
@@ -79,6 +81,9 @@ impl<'a> Funds<'a> {
         if total < order.amount {
             return Err(match total {
                 _ if self.has_unconfirmed_ticket => Error::TicketUnconfirmed,
+                _ if total.saturating_add(self.capped_value) >= order.amount => {
+                    Error::Refused(Rejection::TicketCapExceeded.into())
+                }
                 0 if self.are_all_tickets_blocked => Error::Refused(Rejection::TicketBlocked.into()),
                 _ => PrepareError::TicketExhausted { remaining: self.genesis.currency.format_money(total) }.into(),
             });

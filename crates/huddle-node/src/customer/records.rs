@@ -63,6 +63,18 @@ pub(crate) struct Order {
     pub may_be_foreign: bool,
 }
 
+impl Order {
+    /// Returns whether it pays a price code, which only its own stall accepts, and only once.
+    pub fn has_price(&self) -> bool {
+        huddle_types::Price::is_reference(self.memo.as_str())
+    }
+
+    /// Returns whether another device may have paid it in a way that the stall would not recognize.
+    pub fn may_be_paid_elsewhere(&self) -> bool {
+        self.may_be_foreign && !self.has_price()
+    }
+}
+
 /// ```text
 /// Unsigned ---> Signed ---> Answered
 ///     +-------> Withdrawn

@@ -4,7 +4,7 @@
 //! the move. A signed purchase never moves.
 
 use huddle_engine::Request;
-use huddle_types::{GroupId, Instant, Price, StallCode};
+use huddle_types::{GroupId, Instant, StallCode};
 
 use super::records::{Progress, PurchaseRecord};
 use super::{State, check_funds, record_code};
@@ -22,7 +22,7 @@ fn list_movable_purchases(context: &Context, group_id: GroupId, code: &StallCode
     let is_movable = |record: &&PurchaseRecord| {
         (record.order.is_independent || !has_first_attempt)
             && !record.order.may_be_foreign
-            && !Price::is_reference(record.order.memo.as_str())
+            && !record.order.has_price()
             && !tables.customer.get_purchases(target_id).by_id.contains_key(&record.id)
     };
     let mut records = Vec::from_iter(purchases.iter_unsigned().filter(is_movable).cloned());

@@ -119,7 +119,7 @@ impl Step<'_> {
     pub fn store_foreign_results(
         self,
         answers: &[(PurchaseRecord, Option<SaleResult>)],
-        has_account: Option<bool>,
+        is_index_incomplete: Option<bool>,
     ) -> Vec<Row> {
         let customer = &self.tables.customer;
         let is_dissolved = customer.visits[&self.group_id].state == VisitState::Dissolved;
@@ -132,7 +132,7 @@ impl Step<'_> {
             };
             let is_unsigned = record.progress == Progress::Unsigned;
             let Some(result) = *result else {
-                let is_ambiguous = record.order.may_be_foreign && has_account == Some(true);
+                let is_ambiguous = record.order.may_be_paid_elsewhere() && is_index_incomplete == Some(true);
                 let reason = if is_ambiguous { Rejection::AmbiguousId } else { Rejection::Dissolved };
                 let withdraw = || self.build_row(record.withdraw(reason, self.now_ms));
                 return (is_unsigned && (is_dissolved || is_ambiguous)).then(withdraw);
@@ -189,13 +189,13 @@ impl Step<'_> {
 
     /// Signs or withdraws each unsigned purchase that `state` and the time decide. While `may_gain_funds`, a purchase that
     /// the funds do not cover keeps waiting. One at a dissolved stall waits for [`Self::store_foreign_results`].
-    /// So does one that may be foreign, unless `has_account`, the stall's answer about the device's key, is false.
+    /// So does one that may be foreign, unless `is_index_incomplete`, the stall's answer about the device's key, is false.
     pub fn sign_purchases(
         self,
         state: StallState,
         device_key: &SecretKey,
         may_gain_funds: bool,
-        has_account: Option<bool>,
+        is_index_incomplete: Option<bool>,
     ) -> Vec<Row> {
         let (purchases, visit) =
             (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
@@ -214,7 +214,7 @@ impl Step<'_> {
             let clock_s = match state {
                 _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
-                _ if record.order.may_be_foreign && has_account != Some(false) => continue,
+                _ if record.order.may_be_paid_elsewhere() && is_index_incomplete != Some(false) => continue,
                 _ if has_first_attempt && !record.order.is_independent => continue,
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,

@@ -199,8 +199,13 @@ impl Group {
 
     /// Waits up to 3 s for this visited stall, if only a refund or another device's payment can give the purchase `id` a result.
     pub(crate) async fn wait_for_refresh(&self, code: &StallCode, id: &SubmissionId, order: &Order) -> Result<()> {
-        if self.0.context.customer.refresh_before_purchase(&self.0.context, code, id, order)? {
-            self.wait_for_visit(|visit| (!visit.get_balance().is_refreshing).then_some(())).await?;
+        let context = &self.0.context;
+        if let Some(deadline) = context.customer.refresh_before_purchase(context, code, id, order)? {
+            // A later refresh must not prolong the wait.
+            let is_done = |visit: &VisitReader| {
+                !visit.get_balance().is_refreshing || context.environment.read_monotonic() >= deadline
+            };
+            self.wait_for_visit(|visit| is_done(visit).then_some(())).await?;
         }
         Ok(())
     }

@@ -536,6 +536,21 @@ async fn device_with_only_the_key_does_not_repeat_a_customers_id_as_a_member() {
     assert_eq!(scenario.get_takings(), 35);
 }
 
+/// Bug 1423: another refresh moved the end of the wait, and nothing woke the call then.
+#[tokio::test]
+async fn wait_for_refunds_ends_although_a_wake_restarts_the_refresh() {
+    let scenario = Scenario::start();
+    scenario.complete_purchase("first", 100).await;
+    scenario.channel.set_blocked(true);
+    let (id, node) = ("beyond".parse().unwrap(), &scenario.customer.node);
+    let purchase = node.pay_code_async(&scenario.code, "", id, 1, String::new(), PurchaseOptions::default());
+    let wake_later = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        scenario.get_visit().wake().unwrap();
+    };
+    assert!(tokio::join!(await_with_timeout(purchase), wake_later).0.unwrap().is_in_progress());
+}
+
 /// Returns a scenario with a second staff device, and that device's handle of the stall.
 async fn start_with_standby() -> (Scenario, Device, Group) {
     let scenario = Scenario::start();
@@ -598,10 +613,15 @@ async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_ke
     let position = scenario.complete_purchase("lunch", 30).await;
     let second = scenario.open_second_device();
     second.node.add_ticket(issue_ticket(1)).unwrap();
-    submit_purchase(&second, &scenario.code, "while-silent", 30).unwrap();
-    assert_eq!(wait_for_result(&second, &scenario.code, "while-silent").await.failover_group_id, None);
-
+    second
+        .node
+        .pay_code(&scenario.code, "", "while-silent".parse().unwrap(), 30, String::new(), PurchaseOptions::default())
+        .unwrap();
+    // It hears the redirect, and the till returns before it has met the standby.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     let till = Node::open(create_config(&scenario.till.directory), scenario.channel.add_station(false)).unwrap();
+    let view = wait_for_result(&second, &scenario.code, "while-silent").await;
+    assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("ambiguous_id"), None));
     scenario.stall = till.get_group(stall.get_id()).unwrap();
     scenario.restart_customer(RESTORE);
     assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
@@ -610,10 +630,14 @@ async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_ke
         let proof = verify_proof_file(file.unwrap_or_default().as_bytes(), None, &DirectVerifier);
         matches!(proof, Ok(Proof::Statement(statement)) if statement.iter_listed_stalls().count() == 1)
     };
+    wait_until(|| till.list_groups().len() == 2).await;
+    // A statement shows the listing only with a later record.
+    let price_code = ScannedCode::parse(&scenario.stall.create_order_code(1, false).unwrap().code).unwrap();
+    complete_purchase(&scenario.customer, &price_code, "later", 1).await;
     wait_until(has_listed_failover).await;
     submit_purchase(&second, &scenario.code, "lunch", 30).unwrap();
     assert_eq!(wait_for_result(&second, &scenario.code, "lunch").await.reason.as_deref(), Some("ambiguous_id"));
-    assert_eq!((scenario.get_takings(), standby.node.list_groups().len()), (0, 2));
+    assert_eq!((scenario.get_takings(), standby.node.list_groups().len()), (1, 2));
 }
 
 #[tokio::test]
