@@ -14,6 +14,17 @@ use crate::voting::{Rule, Stage, Tally, VotingRules};
 /// about as quickly without (`journal/early-release.md`). Any common value is safe, but another one changes the order,
 /// and so needs new format versions.
 pub const PASSING_VOTER_COUNT: usize = 36;
+/// A passing voter learns of the others one link delay late, which at 1 Mbit/s is at least this many turns.
+const LINK_DELAY_TURN_COUNT: usize = 10;
+
+/// Returns how many voters must have seen the next slot's voter to pass a slot.
+///
+/// The last repair of a collided event is its creator's next turn. By then fewer voters than would deny it a `quorum` may have
+/// passed its slot, or the votes split.
+pub(crate) fn get_passing_voter_count(quorum: usize, version: GroupVersion) -> usize {
+    let count = if version >= GroupVersion::V5 { quorum.saturating_sub(LINK_DELAY_TURN_COUNT) } else { 0 };
+    count.max(PASSING_VOTER_COUNT)
+}
 
 /// The only famous candidate of a slot, or `None` for an empty slot.
 type Outcome = Option<VertexId>;

@@ -1,5 +1,6 @@
 //! Attacks on the two commitment rules in the first slot, at the exact thresholds of each roster size.
 
+use huddle_consensus::Output;
 use huddle_types::{GroupVersion, get_quorum};
 
 use crate::script::{EventIndex, Script, has_conflict};
@@ -184,5 +185,29 @@ fn certified_commitments_of_two_quorums_agree() {
 fn two_quorums_without_a_common_honest_voter_conflict() {
     for voter_count in [4, 7, 10] {
         assert!(list_two_quorum_runs(voter_count, 1).any(|nodes| has_conflict(&nodes)), "{voter_count} voters");
+    }
+}
+
+/// Returns whether the first slot is empty if its candidate arrives after `observer_count` voters have seen the next one.
+fn is_late_slot_passed(version: GroupVersion, voter_count: usize, observer_count: usize) -> bool {
+    let (mut script, candidates) = Script::with_candidates(voter_count);
+    let observations = script.create_layer(&candidates[1..=observer_count], &[candidates[1]]);
+    let tips = script.create_layer(&[&observations, &candidates[observer_count + 1..]].concat(), &observations);
+    script.create_full_layers(&[&candidates[..1], &tips].concat(), 4);
+    let mut node = Node::new(Membership::new(voter_count as u32));
+    node.consensus = node.consensus.with_version(version);
+    script.events.iter().for_each(|event| _ = node.receive_event(event));
+    assert!(!node.outputs.is_empty());
+    node.outputs[0] != Output::Ordered(vec![script.events[candidates[0]].clone()])
+}
+
+#[test]
+fn passing_a_slot_takes_more_voters_in_a_large_roster_from_version_5_on() {
+    use GroupVersion::{V4, V5};
+    for (version, voter_count, required_count) in [(V4, 80, 36), (V5, 60, 36), (V5, 80, 44), (V5, 128, 76)] {
+        // A passing voter counts itself too.
+        let results =
+            [required_count - 2, required_count].map(|count| is_late_slot_passed(version, voter_count, count));
+        assert_eq!(results, [false, true], "{version:?} with {voter_count} voters");
     }
 }

@@ -52,7 +52,7 @@ impl LiveDag {
             vertices: Vec::new(),
             quorum: 2 * voters.len() / 3 + 1,
             voters: voters.clone(),
-            passing_voter_count: membership.passing_voter_count.unwrap_or(36),
+            passing_voter_count: membership.passing_voter_count.unwrap_or((2 * voters.len() / 3 + 1).max(46) - 10),
         };
         let mut indices: BTreeMap<EventRef, Index> = BTreeMap::new();
         for event in events.iter().filter(|event| is_live(event.id())) {
