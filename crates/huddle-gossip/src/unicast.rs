@@ -167,7 +167,12 @@ impl Unicast {
     pub fn list_turn_receivers(&self, now: Instant, period: Duration) -> Vec<Destination> {
         let mut voters = self.list_voters();
         if self.is_sparse() {
-            return vec![Destination::Broadcast];
+            // The link measures the channel only with frames to one receiver, and assumes a slow shared one until then.
+            let has_all_voters = !voters.is_empty() && voters.len() + 1 >= self.voters.len();
+            return match self.is_shared && has_all_voters {
+                true => self.neighbors.keys().copied().map(Destination::Peer).collect(),
+                false => vec![Destination::Broadcast],
+            };
         } else if self.has_hub() {
             return Vec::from_iter(self.find_hub().map(Destination::Peer));
         }

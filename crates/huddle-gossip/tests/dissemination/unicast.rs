@@ -5,7 +5,7 @@ use huddle_radio::{RadioConfig, RadioFault};
 use huddle_types::{Medium, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, assert_convergence_among, attribute_unordered_events, start_network};
+use crate::{SECOND, assert_convergence, assert_convergence_among, start_network};
 
 fn create_config(medium: Medium, max_links: usize) -> RadioConfig {
     RadioConfig { medium, max_links, ..RadioConfig::default() }
@@ -26,15 +26,20 @@ fn events_reach_every_member_over_direct_links() {
 }
 
 #[test]
-#[should_panic(expected = "bug 1170")]
 fn events_reach_every_member_over_a_shared_unicast_channel() {
-    attribute_unordered_events("bug 1170", || {
-        for seed in 1..=24 {
-            let mut network = Network::new(8, create_config(Medium::SharedUnicast, 0), seed);
-            network.run_for(SECOND);
-            assert_steady_state(&mut network, 3);
-        }
-    });
+    assert_steady_state(&mut start_network(8, create_config(Medium::SharedUnicast, 0)), 3);
+}
+
+#[test]
+fn a_small_group_measures_a_shared_unicast_channel() {
+    for seed in 1..=12 {
+        let mut network = Network::new(8, create_config(Medium::SharedUnicast, 0), seed);
+        network.run_for(25 * SECOND);
+        // The initial estimate of 250 kbit/s gives 580 ms.
+        let period = network.members[0].gossip.get_period();
+        assert!(period < SECOND / 3, "seed {seed}: the period is {period:?}");
+        assert_convergence(&mut network, 3 * SECOND);
+    }
 }
 
 #[test]
