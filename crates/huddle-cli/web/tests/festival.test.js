@@ -153,6 +153,7 @@ test("a staff phone takes a payment for the lost till, and then reopens the stal
   await payStall(cy, sam, "6");
   await cy.getByText("Not paid yet").waitFor();
   await saveScreenshot(cy, "order-pending");
+  await selectTab(sam, "Sales");
   await waitForItem(sam, "Sales", (await readOrder(cy, "6.00 EUR"))[0] ?? "", "+6.00 EUR");
 
   await selectTab(sam, "More");
