@@ -56,3 +56,16 @@ The first row looked like a gain until the second. One build spreads by a factor
 ## Next
 
 Exempt the shared stream from the limit on a saturated channel, or make one server send it. Cut segments alike on every server. Answer large pulls with coded symbols. Drop an order once its requester's turns show that it is level.
+
+## Yielding to any stream after a heal
+
+After an even split both halves have the same height, so nobody counts as a returner. In the traced run, turns, pulls and symbols offered 185% of the channel in the second second, and
+the servers were then limited to 7 to 9% each. The guess was that turns and pulls should wait while any stream runs after 6 s without a block. It is not in the code.
+
+| 40 of 80 cut off for 40 s: backlog and longest stall | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Without | 12.1, 5.5 | 8.9, 3.1 | 10.3, 3.7 |
+| No pulls | 9.4, 3.4 | 9.7, 4.5 | Not run |
+| No pulls, and a turn every 2 s; on seed 1 also with [backpressure](floods.md#backpressure-without-the-send-queue) | 9.4, 3.5 | 12.5, 5.0 | 10.0, 2.3 |
+
+`mass_return` had 22.7 s without and 21.0 s with the last row. With pulls off, six servers sent about 300 kB of segments where two of about 20 kB were missing. So the next step is still one server per half.

@@ -119,3 +119,17 @@ the entries again. `scenarios/stuck/9570010.toml` is such a run.
 | 9842193 (3), 9851330 (4), 9730844 (6), 9890171 (8) | P6 | The joiner halts with `join_rejected`, because its invite is not from a present host. The driver counts that as a crash. |
 
 The checker and the driver still report the last three kinds.
+
+## Mixes, neighbors and stalls
+
+The campaign had one group, no contention and no customer without a ledger, and it checked only convergence. The families `mix` and `stall` add those. The former
+scenarios keep their seeds as the family `faults`, so that no pinned test changes its workload.
+
+Their limits come from a model that uses no node's estimate: 150 bytes per event, 68% of the channel, eight steps and the repair that 1% of exchanges need. It gives a period
+within 250 to 290 ms for 80 members at peak, where 270 ms is measured. It was written before the first run, and not adjusted afterwards.
+
+| Runs | Violations | Stuck | Missed a limit | CPU time per run |
+| --- | --- | --- | --- | --- |
+| Stalls, seeds 0 to 99 | 0 | 5: [bug 1360](bugs/bug-1360-paced-requests-are-never-sent.md) | 13 | 0.5 s |
+| Mixes of 7, seeds 0 to 99 | 0 | 0 | 14: [bug 1361](bugs/bug-1361-mixes-miss-derived-limits.md) | 2.0 s |
+| Stalls of 6 with that fix, seeds 100 to 199 | 0 | 0 | 14 | 0.5 s |

@@ -67,3 +67,19 @@ then cannot be told from noise.
 
 Reading the code showed two more holes, now closed: gossip dropped a conflicting event whose other side it had pruned, and a checkpoint
 discarded the side that a lagging member held. Broadcasting every skipped header after a return would reach older forks too. It was rejected for its 9 kB per return.
+
+## Backpressure without the send queue
+
+A trace of `flood` with 22 s of load showed both halves of the onset. Within 1 s, one honest voter queued answers worth 14% of a second of the channel, which is 11 s of its equal share.
+And after 4 s the voters had marked only 12 to 17 of the 26 flooders, because a flooder's own queue holds its messages near an honest member's allowance.
+
+The platform's queue depth is not portable. So the prototype used the scheduler's virtual queue: while that exceeds 30 ms, a datagram other than a turn follows the last one only at an equal share.
+
+| p99, s | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Without | 21.3 | 23.1 | 16.2 |
+| With | 15.6 | 17.1 | Not run |
+| With, and marks without the mean utilization of 2 s | 19.5 | 15.4 | Not run |
+
+It is not in the code. The gain is within the spread between seeds, the limit is 10 s, and its cost under fades, where the channel looks full between them, was not measured.
+A byte budget per member was not built: at the onset a flooder gets 1.25% of the channel and an honest voter needs 0.85%, which a busy payer exceeds.
