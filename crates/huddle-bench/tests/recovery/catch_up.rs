@@ -34,12 +34,17 @@ fn first_records_survive_the_loss_of_the_founders_disk_right_after_formation() {
 
 #[test]
 fn joiner_of_a_stalled_group_gets_a_checkpoint_although_the_present_roster_has_signed_none() {
-    for seed in 0..4 {
+    let reports = (0..8).map(|seed| {
         let text = format!(
             "name = 'test'\nseed = {seed}\nduration_s = 5\ndrain_s = 1\ngroup.members = 2\nload.transfers_per_s = 2\n\
              fault = [{{at_s = 0, kind = 'pause', count = 1, duration_s = 60}}, {{at_s = 1, kind = 'join', count = 1}}]"
         );
-        let report = run_scenario(&Scenario::parse(&text, &[]).unwrap()).unwrap().to_string();
-        assert!(report.contains("catch_up_restored_count=1"), "{report}");
+        run_scenario(&Scenario::parse(&text, &[]).unwrap()).unwrap()
+    });
+    // No member can invite the joiner if the pause selects the only host.
+    let reports: Vec<_> = reports.filter(|report| report.findings.arrival_ms.count == 1).collect();
+    assert!(reports.len() >= 4, "only {} of 8 runs had a joiner", reports.len());
+    for report in reports {
+        assert!(report.to_string().contains("catch_up_restored_count=1"), "{report}");
     }
 }
