@@ -283,8 +283,9 @@ pub enum Query {
     EpochRuns(Range<Epoch>),
     /// The change that ends each of these epochs.
     RosterChanges(Range<Epoch>),
-    /// A short certificate chain from genesis, which statements and receipts need.
-    GenesisChain,
+    /// A short certificate chain from genesis, which statements and receipts need. The epoch is the requester's. It keeps a
+    /// server from repeating the answer that it has pinned for an earlier one.
+    GenesisChain(Epoch),
     /// The revocations and proofs that blocked these tickets.
     TicketBlocks(Vec<Fingerprint>),
     /// The present states of these archived accounts.

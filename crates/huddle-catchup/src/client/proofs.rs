@@ -3,7 +3,7 @@
 
 use huddle_ledger::{Ledger, verify_chain};
 use huddle_store::{Result, SliceQuery, Store};
-use huddle_types::{AccountId, Position};
+use huddle_types::{AccountId, Epoch, Position};
 
 use super::query::QueryClient;
 use crate::context::Shared;
@@ -24,11 +24,18 @@ pub(super) struct ProofClient {
     subjects: Vec<ProofSubject>,
     /// Whether the last query that no member answered was for the chain, so that the subjects go first.
     is_chain_deferred: bool,
+    /// The epoch in the query for the chain. It stays until an answer, so that a transfer continues across roster changes.
+    chain_epoch: Option<Epoch>,
 }
 
 impl ProofClient {
     pub fn new() -> Self {
-        Self { client: QueryClient::new(Slot::Proof), subjects: Vec::new(), is_chain_deferred: false }
+        Self {
+            client: QueryClient::new(Slot::Proof),
+            subjects: Vec::new(),
+            is_chain_deferred: false,
+            chain_epoch: None,
+        }
     }
 
     /// Returns whether `subject` is new.
@@ -41,7 +48,7 @@ impl ProofClient {
     /// Returns whether it processed an answer.
     pub fn advance(&mut self, context: &mut Context, shared: &mut Shared, ledger: &Ledger) -> Result<bool> {
         if self.client.is_exhausted(context.now) {
-            self.is_chain_deferred = self.client.get_query() == Some(&Query::GenesisChain);
+            self.is_chain_deferred = matches!(self.client.get_query(), Some(Query::GenesisChain(_)));
             // The caller asks for a record's proof again when it retries.
             match self.subjects.first().filter(|_| !self.is_chain_deferred) {
                 Some(ProofSubject::ArchivedAccount(_)) => self.subjects.rotate_left(1),
@@ -63,7 +70,8 @@ impl ProofClient {
                 slice.records.iter().any(|record| record.0 == position)
                     && store.insert_slice(&SliceQuery { range, filter }, slice)?
             }
-            (Some(Query::GenesisChain), Answer::GenesisChain(chain)) => {
+            (Some(Query::GenesisChain(_)), Answer::GenesisChain(chain)) => {
+                self.chain_epoch = None;
                 verify_chain(&shared.group, &shared.genesis.get_initial_roster(), &chain, &*shared.verifier).is_ok()
                     && store.insert_genesis_chain(&chain)?
             }
@@ -75,8 +83,10 @@ impl ProofClient {
 
     fn select_query(&mut self, store: &Store, shared: &mut Shared, ledger: &Ledger) -> Result<Option<Query>> {
         self.is_chain_deferred &= store.lacks_genesis_chain();
-        if store.lacks_genesis_chain() && !self.is_chain_deferred {
-            return Ok(Some(Query::GenesisChain));
+        self.chain_epoch = store.lacks_genesis_chain().then(|| self.chain_epoch.unwrap_or(ledger.roster().epoch));
+        let chain_query = self.chain_epoch.map(Query::GenesisChain);
+        if chain_query.is_some() && !self.is_chain_deferred {
+            return Ok(chain_query);
         }
         if let Some(id) = store.get_own_account().filter(|_| store.get_missing_history_count().is_none()) {
             self.add_subject(ProofSubject::ArchivedAccount(id));
@@ -96,6 +106,6 @@ impl ProofClient {
             }
             self.subjects.remove(0);
         }
-        Ok(store.lacks_genesis_chain().then_some(Query::GenesisChain))
+        Ok(chain_query)
     }
 }

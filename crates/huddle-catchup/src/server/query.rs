@@ -18,7 +18,7 @@ pub(super) fn answer_query(store: &Store, ledger: &Ledger, query: &Query) -> Res
         Query::Page(query) => Ok(store.read_page(query)?.map(|page| Answer::Page(page, query.tree_length))),
         Query::Slice(query) => Ok(store.read_slice(query)?.map(Answer::Slice)),
         Query::RevivalProof(id) => Ok(store.find_revival_proof(ledger, *id)?.map(Box::new).map(Answer::RevivalProof)),
-        Query::GenesisChain => Ok(store.read_genesis_chain()?.map(Answer::GenesisChain)),
+        Query::GenesisChain(_) => Ok(store.read_genesis_chain()?.map(Answer::GenesisChain)),
         Query::TicketBlocks(fingerprints) => {
             let fingerprints = &fingerprints[..fingerprints.len().min(MAX_QUERY_LENGTH)];
             let mut blocks = store.list_ticket_blocks()?;

@@ -144,6 +144,22 @@ fn returner_and_holder_of_an_old_invite_step_through_a_whole_turnover() {
     }
 }
 
+/// Bug 1301.
+#[test]
+fn later_newcomer_gets_no_chain_from_genesis_that_was_pinned_for_an_earlier_roster() {
+    let mut network = Network::new(create_group(7), 0);
+    for (account, replaced_voters) in [(100, 0..7), (101, 7..14)] {
+        replace_voters(&mut network.groups[0], replaced_voters);
+        network.groups[0].certify_checkpoint();
+        let newcomer = network.add_newcomer(AccountId(account));
+        network.start_catch_up(&[newcomer]);
+        network.run_until(15, |network| {
+            network.nodes[newcomer].is_following && !network.get_store(newcomer).lacks_genesis_chain()
+        });
+        assert_eq!(network.nodes[newcomer].catch_up.get_statistics().rejected_count, 0, "account {account}");
+    }
+}
+
 #[test]
 fn newcomer_gets_a_checkpoint_of_its_pinned_epoch_although_the_previous_one_is_fresh() {
     let mut network = Network::new(create_group(4), 0);
