@@ -59,7 +59,7 @@ Three callbacks ran in the middle of a loop, and became return values:
 ## Checks
 
 Two batches were compared with their bases on the traces of 200 device-simulation seeds, and on the reports and histories of four short scenarios (`kitty`, `stall`,
-`crashes` with 10 members and `dishonest` with 19). All 208 files were identical each time, whereas the fixes between the two bases changed 98 of them. The batches
+`crashes` with 10 members and `dishonest` with 19). All 208 files were identical each time, whereas the commits between the two bases changed 98 of them. The batches
 cover every extraction except `CommitPipeline` and that of membership, freshness and the monitors.
 
 One known difference showed in no trace: after a failed sync, the export of a receipt that needs no journal attempts the sync twice.
