@@ -1,5 +1,6 @@
 //! A handle to one group's engine, or to a stall that the device has visited as a customer.
 
+mod batch_meter;
 mod calls;
 mod codes;
 
@@ -14,6 +15,7 @@ use huddle_types::{GroupId, Instant, Item, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
+use self::batch_meter::BatchMeter;
 use crate::context::Context;
 use crate::device::Frame;
 use crate::device_store::Durability;
@@ -43,6 +45,7 @@ struct Shared {
     engine: Mutex<Result<Engine, String>>,
     /// The total time of the device's suspends that the engine knows of.
     known_suspend: Mutex<Duration>,
+    batch_meter: Mutex<BatchMeter>,
     changes: watch::Sender<()>,
     /// Like `changes`, but leaves out other members' entries, which arrive many times per second.
     own_changes: watch::Sender<()>,
@@ -105,7 +108,7 @@ impl Group {
     }
 
     fn without_engine(id: GroupId, context: Arc<Context>, is_visit: bool) -> Self {
-        let (known_suspend, changes, own_changes, reclamation_count) = Default::default();
+        let (known_suspend, batch_meter, changes, own_changes, reclamation_count) = Default::default();
         let commit_worker = context.environment.create_worker("huddle-commit");
         let counter_worker = context.environment.create_worker("huddle-counter");
         let engine = Mutex::new(Err("it is starting".to_owned()));
@@ -115,6 +118,7 @@ impl Group {
             context,
             engine,
             known_suspend,
+            batch_meter,
             changes,
             own_changes,
             commit_worker,
@@ -275,10 +279,8 @@ impl Group {
 
     pub(crate) fn handle_frames(&self, frames: &[Frame]) {
         let Context { environment, transport, .. } = &*self.0.context;
-        // A batch that is overdue has waited for a core, and that time limits this node as much as its processing does.
         let oldest = frames.iter().find(|frame| !transport.is_frame_deferrable(frame.payload));
-        let due_at = oldest.map(|oldest| oldest.arrival_time + Engine::MAX_RECEIVE_DELAY);
-        let started_at = due_at.into_iter().fold(environment.read_monotonic(), Instant::min);
+        let read_at = environment.read_monotonic();
         // A group that is not running ignores frames.
         let _ = self.drive_engine(|engine, _| {
             for frame in frames {
@@ -286,7 +288,9 @@ impl Group {
             }
         });
         if let Ok(engine) = &mut *self.0.engine.lock() {
-            engine.record_processing_time(environment.read_monotonic() - started_at);
+            let batch = read_at..environment.read_monotonic();
+            let busy_time = self.0.batch_meter.lock().record_batch(oldest.map(|frame| frame.arrival_time), batch);
+            engine.record_processing_time(busy_time);
         }
     }
 

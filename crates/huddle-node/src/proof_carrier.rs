@@ -77,7 +77,8 @@ impl ProofCarrier {
             return Some(self.next_scan_time);
         }
         if self.scan_device(groups, context) {
-            self.next_scan_time = now + SCAN_INTERVAL;
+            // An idle engine runs at each whole second too, so a scan takes no wake-up of its own.
+            self.next_scan_time = Instant((now.0 + 1).next_multiple_of(SCAN_INTERVAL.as_micros() as u64));
             let is_radio_on = |group: &&Group| group.read(|engine, _| Ok(engine.is_radio_on())).unwrap_or(false);
             groups.iter().filter(is_radio_on).for_each(|group| self.submit_proofs(group));
         }

@@ -74,7 +74,7 @@ async fn device_that_has_visited_many_stalls_is_as_cheap_as_a_new_one() {
     println!("least CPU time of a call: {first:?} at the first stalls, {last:?} at the last");
     assert!(last < 2 * first, "{last:?} against {first:?}");
     assert_eq!((customer.list_visited_stalls().len(), customer.list_groups().len()), (stall_count, 0));
-    // The till's workers end a second after their last job.
+    // A worker ends with its group, or a second after a lone job.
     let deadline = Instant::now() + Duration::from_secs(60);
     while count_resources() != initial_counts {
         assert!(Instant::now() < deadline, "{:?} against {initial_counts:?}", count_resources());
