@@ -6,6 +6,7 @@ use huddle_bench::backend::{Backend, NodeId};
 use huddle_bench::history::Payment;
 use huddle_bench::scenario::FaultKind;
 use huddle_engine::{Phase, SubmissionState};
+use huddle_store::{Direction, Store, Table};
 
 use crate::TestGroup;
 
@@ -114,23 +115,31 @@ fn ordering_resumes_after_frames_were_seconds_late() {
     }
 }
 
+/// Each sleep pins batches of headers as evidence, so a store has its steady size only once it holds the most batches.
 #[test]
 fn state_does_not_grow_with_the_number_of_epochs() {
+    const EXTENT_BYTES: u64 = 512 * 1024;
     let mut group = TestGroup::form(7, 0.0, 1);
     let mut measure_after_cycles = |cycle_count: u32| {
         for cycle in 0..cycle_count {
             group.start_fault(FaultKind::Sleep, 2.0, [1 + cycle % 6]);
             group.run_for(6.0);
         }
+        let store = Store::open_memory(&group.0.backend.get_disk(NodeId(0)).create_copy()).unwrap();
+        let count_rows =
+            |name| store.read_rows(&Table::<u64, ()>::new(name), .., Direction::Ascending, usize::MAX).unwrap().len();
+        assert_eq!(count_rows("engine.header_batches"), 24);
+        // Rows fill a page. A batch of 224 headers takes 6, and one more per checkpoint. The journal has two segments of 33.
+        assert!((24 * 5..24 * 12).contains(&count_rows("engine.header_rows")) && count_rows("store.journal") <= 2 * 33);
         let disk_bytes = group.0.backend.measure_resources().unwrap().disk_bytes_max;
         (group.get_status(0).epoch, group.get_engine(0).get_metrics().gauges["tracked_voters"], disk_bytes)
     };
-    let (early_epoch, early_voter_count, early_disk_bytes) = measure_after_cycles(10);
-    let (epoch, voter_count, disk_bytes) = measure_after_cycles(100);
-    assert!(epoch >= early_epoch + 190, "only {epoch} epochs");
+    let (early_epoch, early_voter_count, early_disk_bytes) = measure_after_cycles(60);
+    let (epoch, voter_count, disk_bytes) = measure_after_cycles(150);
+    assert!(epoch >= early_epoch + 285, "only {epoch} epochs");
     assert_eq!(voter_count, early_voter_count);
     group.assert_convergence();
-    assert!(disk_bytes <= 2 * early_disk_bytes, "bug 1173: {early_disk_bytes} bytes grew to {disk_bytes}");
+    assert!(disk_bytes <= early_disk_bytes + EXTENT_BYTES, "{early_disk_bytes} bytes grew to {disk_bytes}");
 }
 
 #[test]
