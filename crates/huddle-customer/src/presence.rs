@@ -78,6 +78,11 @@ impl Presence {
         (self.round, self.opens.keys().copied().collect())
     }
 
+    /// Returns whether `round` is that of the latest queries, and no quorum has answered it yet.
+    pub fn is_current_round(&self, round: u8) -> bool {
+        round == self.round && self.round_started_at.is_some()
+    }
+
     /// Records `open`, and returns whether it completes a quorum.
     pub fn handle_open(&mut self, now: Instant, open: &Open) -> bool {
         if open.round != self.round || self.round_started_at.is_none_or(|time| now - time >= ROUND_DURATION) {

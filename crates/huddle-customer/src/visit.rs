@@ -293,7 +293,7 @@ impl Visit {
     /// A customer cannot read events. But idle voters are silent, so their traffic suggests that a request has arrived.
     fn handle_voter_traffic(&mut self, peer: PeerId) {
         if self.presence.has_several_voters() && self.voter_peers.values().any(|&voter| voter == peer) {
-            let wait = self.presence.get_expected_wait();
+            let wait = self.limit_wait(self.presence.get_expected_wait());
             for inquiry in self.inquiries.values_mut() {
                 if let Some(sent_at) = inquiry.unacknowledged_since.take() {
                     (inquiry.due_at, inquiry.should_send_request) = (inquiry.due_at.max(Some(sent_at + wait)), false);
@@ -316,11 +316,15 @@ impl Visit {
 
     fn handle_open(&mut self, now: Instant, peer: PeerId, open: Open) {
         self.voter_peers.insert(open.voter_index, peer);
+        let is_acknowledgement = self.presence.is_current_round(open.round) && open.unknown_sales.is_empty();
         let was_unheard = self.get_stall_state(now) == StallState::Unheard;
         // At the slowest retries, loss can keep a quorum from answering in one round for longer than the silence timeout.
         self.active_at = now;
         if self.presence.handle_open(now, &open) {
             self.hello = self.hello.map(|_| (now, 0));
+        }
+        if is_acknowledgement {
+            self.handle_voter_traffic(peer);
         }
         if open.service == Service::Overloaded {
             let due_at = now + self.presence.get_expected_wait().mul_f64(self.rng.random_range(0.5..1.0));
@@ -436,6 +440,17 @@ impl Visit {
         Some(if is_paced { due_at.max(paced_at) } else { due_at })
     }
 
+    fn count_trusted_voters(&self) -> Option<usize> {
+        self.roster.as_ref().map(|roster| roster.get_voters().as_slice().len())
+    }
+
+    /// Shortens the `wait` before a poll while this device still trusts only the founder of a stall of several voters. Each
+    /// query asks for the roster, which should arrive before the shares.
+    fn limit_wait(&self, wait: Duration) -> Duration {
+        let lacks_roster = self.presence.has_several_voters() && self.count_trusted_voters() <= Some(1);
+        if lacks_roster { wait.min(ACKNOWLEDGEMENT_TIMEOUT) } else { wait }
+    }
+
     fn get_hello_time(&self) -> Option<Instant> {
         self.hello.map(|(time, _)| time.max(self.presence.get_expiry()))
     }
@@ -493,7 +508,7 @@ impl Visit {
         let frame = codec::encode(&self.session.seal_query(&query, self.query_count >= KEYED_QUERY_COUNT && !is_retry));
         (self.query_count, self.queried_at) = (self.query_count.saturating_add(1), now);
         // No other voter makes up for what a sole till misses, and a few more round trips would exceed a second.
-        let is_sole_till = self.roster.as_ref().is_some_and(|roster| roster.get_voters().as_slice().len() == 1);
+        let is_sole_till = self.count_trusted_voters() == Some(1) && !self.presence.has_several_voters();
         let is_copied = is_sole_till && is_repeated && self.link.get_backoff_factor(now) <= 1.0;
         let mut seal_frame = || self.link.seal_frame(&frame, ASSUMED_DELIVERY_RATIO).expect("a query is bounded");
         let datagrams = [seal_frame(), if is_copied { seal_frame() } else { Vec::new() }].concat();
@@ -531,7 +546,9 @@ impl Visit {
             (true, _) if is_overheard => ACKNOWLEDGEMENT_TIMEOUT,
             (true, _) => wait,
             (false, true) => wait / SHARE_SPREAD_DIVISOR,
-            (false, false) => (wait / 3).max(inquiry.submitted_at.map_or(Duration::ZERO, |time| (now - time) / 2)),
+            (false, false) => {
+                self.limit_wait((wait / 3).max(inquiry.submitted_at.map_or(Duration::ZERO, |time| (now - time) / 2)))
+            }
         };
         let due_at = now + self.draw_retry_interval(now, base, attempt_count);
         let inquiry = self.inquiries.get_mut(&subject)?;

@@ -7,6 +7,7 @@ mod campaign;
 mod catch_up;
 mod chain_flood;
 mod convergence;
+mod crowded_stalls;
 mod customers;
 mod departures;
 mod flood;

@@ -2,6 +2,7 @@
 //!
 //! It holds nothing that must survive a crash, because customers repeat whatever is unanswered.
 
+mod gate;
 mod opens;
 mod roster_proof;
 mod shares;
@@ -18,6 +19,7 @@ use huddle_types::{
     SaleRequest, SecretKey, StallCode, VoterKeys, codec,
 };
 
+use self::gate::Gate;
 use self::opens::OpenQueue;
 use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
@@ -31,8 +33,10 @@ const UNCARRIED_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING_COUNT: usize = 1024;
 /// Fits one certificate of four voters. A longer chain would make a QR code hard to scan.
 const MAX_CODE_CHAIN_BYTES: usize = 540;
-/// How many voters answer a `Hello` while each can speak for a quorum.
+/// How many voters answer a `Hello` while each can speak for a quorum, or acknowledge a request that waits.
 const VOUCHING_VOTER_COUNT: usize = 2;
+/// After a longer delay the first event comes too late to show the customer that its request has arrived.
+const MAX_UNACKNOWLEDGED_DELAY: Duration = Duration::from_millis(80);
 /// A sole till sends a frame twice unless it has sent more than one per this interval, beyond a burst.
 const COPIED_FRAME_INTERVAL: Duration = Duration::from_millis(200);
 const COPIED_BURST_COUNT: u32 = 4;
@@ -53,6 +57,8 @@ pub(crate) struct Context<'a> {
     pub is_durable: bool,
     /// How long a voter takes to answer with an event.
     pub carrier_delay: Duration,
+    /// See [`huddle_gossip::Gossip::compute_batching_delay`].
+    pub batching_delay: Duration,
     /// See [`huddle_link::Link::get_backoff_factor`].
     pub backoff_factor: f64,
 }
@@ -78,6 +84,7 @@ pub(crate) struct Till {
     index_length: u32,
     /// A moving average of the time from a request to its execution.
     mean_delay: Option<Duration>,
+    gate: Gate,
     shares: ShareQueue,
     roster_proofs: RosterProofs,
     opens: OpenQueue,
@@ -93,6 +100,7 @@ impl Till {
             pending: BTreeMap::new(),
             index_length: 0,
             mean_delay: None,
+            gate: Gate::default(),
             shares: ShareQueue::default(),
             roster_proofs: RosterProofs::default(),
             opens: OpenQueue::default(),
@@ -116,7 +124,14 @@ impl Till {
 
     /// Answers a customer's `frame`, and returns the authentic items that this voter may have to carry.
     pub fn handle_frame(&mut self, context: &Context, peer: PeerId, frame: &[u8]) -> StoreResult<Vec<HeldItem>> {
-        let Ok(Frame::Query { session, ciphertext }) = codec::decode(frame) else { return Ok(Vec::new()) };
+        let (session, ciphertext) = match codec::decode(frame) {
+            Ok(Frame::Query { session, ciphertext }) => (session, ciphertext),
+            Ok(Frame::Open { roster: Some(proof), .. }) if self.is_broadcast => {
+                self.opens.record_overheard_proof(context.now, proof);
+                return Ok(Vec::new());
+            }
+            _ => return Ok(Vec::new()),
+        };
         let Some((session, query)) = self.secret.unseal_query(session, &ciphertext) else { return Ok(Vec::new()) };
         let (ledger, voters) = (context.ledger, VoterKeys::from(context.ledger.roster()));
         let Some(own_index) = voters.find_index(&context.secret_key.get_public_key()) else { return Ok(Vec::new()) };
@@ -128,7 +143,7 @@ impl Till {
         let has_roster = query.roster == Some(RosterHint::from(voters.compute_digest()));
         if !has_roster && rank == 0 {
             let proof = self.roster_proofs.find_proof(ledger, context.store, query.trusted_epoch)?;
-            proof.into_iter().for_each(|proof| self.opens.push_roster_proof(customer, proof));
+            proof.into_iter().for_each(|proof| self.opens.push_roster_proof(context.now, customer, proof));
         }
         let (mut has_hello, mut unknown_sales, mut items) = (false, Vec::new(), Vec::new());
         for part in query.parts.iter().take(Query::MAX_PARTS) {
@@ -146,7 +161,10 @@ impl Till {
         }
         let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
         let is_asked = (has_hello || !unknown_sales.is_empty()) && !query.opened.contains(own_index);
-        if is_asked && is_needed || rank == 0 && !unknown_sales.is_empty() {
+        let needs_acknowledgement = context.batching_delay > MAX_UNACKNOWLEDGED_DELAY
+            && rank < VOUCHING_VOTER_COUNT
+            && query.parts.iter().any(|part| matches!(part, Part::Request { .. }));
+        if is_asked && is_needed || rank == 0 && !unknown_sales.is_empty() || needs_acknowledgement {
             let open = self.build_open(context, query.round, own_index, unknown_sales);
             open.into_iter().for_each(|open| self.opens.push_open(customer, session.seal_open(&open)));
         }
@@ -154,7 +172,29 @@ impl Till {
         let carriers = Vec::from_iter(order[..rank].iter().rev().copied().filter_map(find_id));
         let hold_item =
             |item| HeldItem { item, carriers: carriers.clone(), due_since: context.now, received_at: context.now };
-        Ok(items.into_iter().filter(|_| rank < CARRIER_COUNT).map(hold_item).collect())
+        self.gate.hold_items(items.into_iter().filter(|_| rank < CARRIER_COUNT).map(hold_item));
+        Ok(self.release_items(context))
+    }
+
+    /// Returns the items of earlier frames that have waited for [`Context::batching_delay`].
+    pub fn release_items(&mut self, context: &Context) -> Vec<HeldItem> {
+        let items = self.gate.release_items(context.now, context.batching_delay);
+        // The expected wait adds the present delay.
+        for held in items.iter().filter(|held| held.received_at < context.now) {
+            let Item::Sale(request) = &held.item else { continue };
+            let id = request.terms.compute_sale_id(context.ledger.group());
+            self.pending.entry(id).and_modify(|sale| sale.seen_at = context.now);
+        }
+        items
+    }
+
+    pub fn has_waiting_items(&self) -> bool {
+        !self.gate.is_empty()
+    }
+
+    /// Returns when to call [`Self::release_items`], if items wait.
+    pub fn get_release_time(&self, now: Instant, batching_delay: Duration) -> Option<Instant> {
+        self.gate.get_poll_time(now, batching_delay)
     }
 
     /// Returns the item that orders `request`, unless it has a result, is under way, or is not authentic.
@@ -176,8 +216,7 @@ impl Till {
             pending.customer = Some(customer);
             return None;
         }
-        // An event makes the purchase apply whenever a quorum orders it. So only a customer that has just heard a quorum
-        // gets one, or a purchase that has lapsed. The carrier also waits until it has heard a quorum itself.
+        // Only a customer that has just heard a quorum gets an event, or a purchase that has lapsed. A replay gets none.
         let (clock_s, sent_clock_s) = (context.clock_s?, terms.deadline_s.saturating_sub(remaining_s));
         let max_age_s = PRESENCE_TIMEOUT.as_secs() as u32 + CLOCK_TOLERANCE_S;
         let is_timely = clock_s.saturating_sub(sent_clock_s) <= max_age_s || clock_s > terms.deadline_s;
@@ -214,7 +253,8 @@ impl Till {
             false => Service::Available,
         };
         let initial_delay = context.carrier_delay * INITIAL_DELAY_COUNT * u32::from(voter_count > 1);
-        let expected_wait = (self.mean_delay.unwrap_or(initial_delay) * 3 / 2).max(longest_wait);
+        let expected_wait =
+            (self.mean_delay.unwrap_or(initial_delay) * 3 / 2 + context.batching_delay).max(longest_wait);
         Some(Open {
             round,
             voter_index,
@@ -239,6 +279,7 @@ impl Till {
                 let new = PendingSale { seen_at: now, is_held: false, event: None, customer: None };
                 self.pending.entry(request.terms.compute_sale_id(ledger.group())).or_insert(new).event =
                     Some(event.id());
+                self.gate.remove_item(item);
                 items.push(item);
             }
         }
@@ -288,7 +329,7 @@ impl Till {
 
     /// Drops what waits to be sent, because this node is no voter or is not current.
     pub fn discard_answers(&mut self) {
-        (self.shares, self.opens) = Default::default();
+        (self.shares, self.opens, self.gate) = Default::default();
     }
 
     /// Returns when [`Self::take_due_frames`] has something to do.

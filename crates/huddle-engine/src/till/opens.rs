@@ -10,6 +10,8 @@ use super::Context;
 
 /// A frame costs four times the airtime of an answer in it, so a voter collects a crowd's answers for this long.
 const OPEN_INTERVAL: Duration = Duration::from_millis(60);
+/// About the delay of a datagram.
+const LINK_DELAY: Duration = Duration::from_millis(60);
 /// Further customers retry.
 const MAX_OPEN_COUNT: usize = 24;
 
@@ -23,6 +25,8 @@ struct Batch {
 pub(super) struct OpenQueue {
     batches: Vec<Batch>,
     next_frame_at: Instant,
+    /// The last proof that any voter has broadcast, and until when the queries that arrive were sent before it arrived.
+    last_proof: Option<(RosterProof, Instant)>,
 }
 
 impl OpenQueue {
@@ -43,8 +47,15 @@ impl OpenQueue {
         }
     }
 
-    pub fn push_roster_proof(&mut self, customer: Destination, proof: RosterProof) {
-        if let Some(batch) = self.get_or_insert(customer) {
+    pub fn record_overheard_proof(&mut self, now: Instant, proof: RosterProof) {
+        self.last_proof = Some((proof, now + LINK_DELAY));
+    }
+
+    /// Queues `proof`, unless the query that asks for it has crossed it.
+    pub fn push_roster_proof(&mut self, now: Instant, customer: Destination, proof: RosterProof) {
+        if self.last_proof.as_ref().is_none_or(|(last, crossed_until)| now > *crossed_until || *last != proof)
+            && let Some(batch) = self.get_or_insert(customer)
+        {
             batch.roster.get_or_insert(proof);
         }
     }
@@ -58,6 +69,10 @@ impl OpenQueue {
             return Vec::new();
         }
         self.next_frame_at = context.now + OPEN_INTERVAL.mul_f64(context.backoff_factor);
+        let broadcast = self.batches.iter().find(|batch| batch.customer == Destination::Broadcast);
+        if let Some(proof) = broadcast.and_then(|batch| batch.roster.clone()) {
+            self.record_overheard_proof(context.now + LINK_DELAY, proof);
+        }
         let build_frame = |Batch { customer, ciphertexts, roster }| (customer, Frame::Open { ciphertexts, roster });
         self.batches.drain(..).map(build_frame).collect()
     }

@@ -19,6 +19,12 @@ const MAX_VOTER_COUNT: usize = 8;
 const JITTER: Duration = Duration::from_millis(25);
 /// At 25% loss, one voter in a thousand needs more probes in a row. The puller, which backs off, sends the later ones.
 const MAX_PROBE_COUNT: u32 = 6;
+/// Coinciding orderings rarely fill the queue beyond this. At twice as much, payloads wait for [`MAX_BATCHING_DELAY`].
+const BURST_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// With its ordering, a purchase still meets the shortest timeout of 5 s.
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(3500);
+/// A group whose share gives it a short period is not what overloads the channel.
+const MAX_BATCHING_PERIOD_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct SelfClock {
@@ -76,14 +82,22 @@ impl Gossip {
             && self.pool.peers.flooders.is_empty()
     }
 
-    /// The group's share affords one turn per period, however long other groups keep the queue.
+    /// A step has about as much delay again in its probes. The group's share affords one turn per period, however long
+    /// other groups keep the queue.
     fn get_step_delay(&self) -> Duration {
-        self.self_clock.queue_delay.unwrap_or_default().min(self.pacer.get_period())
+        (self.self_clock.queue_delay.unwrap_or_default() / 2).min(self.pacer.get_period())
+    }
+
+    /// Returns how long a payload should wait for further ones before it starts an ordering, at this `queue_delay`.
+    pub fn compute_batching_delay(&self, queue_delay: Duration) -> Duration {
+        let overload = queue_delay.saturating_sub(BURST_QUEUE_DELAY).div_duration_f64(BURST_QUEUE_DELAY).min(1.0);
+        let max_delay = MAX_BATCHING_DELAY.min(self.pacer.get_period() * MAX_BATCHING_PERIOD_COUNT);
+        if self.is_self_clocked() { max_delay.mul_f64(overload) } else { Duration::ZERO }
     }
 
     /// Returns the time from an own event to the others' next ones.
     fn get_step_timeout(&self) -> Duration {
-        self.get_round_trip() + JITTER + self.get_step_delay() * 3 / 2
+        self.get_round_trip() + self.get_step_delay() * 3 / 2
     }
 
     /// Returns when this voter's next event is due by a request or by the others' events, if it is.

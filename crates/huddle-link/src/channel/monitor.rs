@@ -39,7 +39,7 @@ const SILENT_DOUBLING_TIME: Duration = Duration::from_secs(4);
 const COLLAPSED_DELIVERY_RATIO: f64 = 0.3;
 const COLLAPSED_LOAD: f64 = 2.0;
 /// The virtual queue forgets any further backlog, so that it drains within a few seconds after an overload.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 struct Sender {
