@@ -1,7 +1,7 @@
 # The exchange between customers and tills
 
 [Customers](../docs/protocol/customers.md) has the rules, and [the design](light-customers.md) the reasons for a customer without a ledger.
-This file records how the radio exchange got its present form.
+This file records how the radio exchange got its form. [Small stalls](small-stalls.md) has the later changes and figures for several tills.
 
 All figures are from simulations at 1 Mbit/s, 20% loss and 50 to 70 ms of latency. Bytes include the radio's 100 per frame. *Driver* marks
 a throwaway program around the real engine, `Visit` and radio model, with Poisson arrivals and customers that never give up. Its figures are

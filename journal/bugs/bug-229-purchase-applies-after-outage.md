@@ -34,13 +34,6 @@
 
 ## Customers without a ledger
 
-The first fix does not cover sale requests: the customer checks for a quorum, and the carrier does not. The interval therefore also holds the
-customer's 2 s of presence, and the tester's script fails again. Staff still see such a sale as late.
-
-The test reviewer, a model, let `awaits_quorum` cover `Item::Sale`, and the script passed. That is not in the code, because it costs a round trip at
-an idle stall with several voters. On 60 s of `market`, seeds 1 to 3:
-
-| Carrier's check | p50 | p99 | Airtime |
-| --- | --- | --- | --- |
-| None | 0.80 to 0.84 s | 1.9 to 2.1 s | 54 to 60% |
-| With it | 1.09 to 1.22 s | 2.8 to 3.8 s | 61 to 68% |
+The first fix at first did not cover sale requests, and the tester's script failed again. With the carrier's clock query it passed, but 60 s of `market` went from p99 1.9 to 2.1 s
+to 2.8 to 3.8 s, and `arena` from 10 to 27 s. The ledger now holds a request until a quorum has ordered, timely events that descend from it: the option above that was not built.
+[Small stalls](../small-stalls.md#the-quorum-check-of-bug-229) has the comparison. Tests: `huddle-ledger/tests/ledger/sale_witnesses.rs` and `request_that_reaches_no_quorum_before_its_deadline_lapses`.
