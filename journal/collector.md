@@ -23,3 +23,16 @@ The first plan let `reissue` accept a statement that attests the segment. It has
 export, and a voter who joins later lacks the list. Ordering the segment's hash as a marker fails too, because devices carry ordered blocks to stalls that lack the segment.
 So lost tickets are ordinary revocations that each stall orders, and only blocks that need no reissue are in segments.
 
+## On real nodes
+
+With the default radio (1 Mbit/s, 20% loss) and seeds 1 to 3, delivering 60,000 blocks took 184 to 185 s. In each run one customer made 60 purchases before and 60 during the transfer.
+
+| Purchases, with the command's start | Median | 90th percentile | Maximum |
+| --- | --- | --- | --- |
+| Before | 0.16 s | 0.31 to 0.32 s | 0.33 to 0.48 s |
+| During | 0.16 s | 0.31 to 0.33 s | 0.46 to 0.77 s |
+
+A crowded stall was not measured. One run with 15 staff devices of 12 stalls and 101 blocks took 61 s on that radio, and 30 s on multicast.
+
+Two mistakes showed only on real nodes. The emulator's packet filter dropped every frame outside a station's groups, so the frames now start with a byte that passes it. And the collector
+first counted every block that a device held and its stall had not ordered, so the stall of a dead till failed each later run; it now counts only its own list.

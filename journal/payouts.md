@@ -18,3 +18,19 @@ and any other title with that word is refused.
 
 A cashier can still keep a copy of the batch, and spend a ticket that was sold. That is a cloned ticket, and the journal names its cashier.
 
+## Scale
+
+210,000 tickets, 3,000 stalls and 6 million sales in 1.8 GB of statements, with 20 of 600 blocks in each stall (`cargo bench -p huddle-settlement -- DIRECTORY` writes them).
+One run each, at optimization level 2 on 6 threads of a shared AMD EPYC. The load average was about 50 in the first and 130 in the second, so only the CPU times compare.
+
+| `huddle settle` | CPU | Wall | Peak memory |
+| --- | --- | --- | --- |
+| Before | 1,557 s | 551 s | 26.0 GB |
+| After | 930 s | 648 s | 22.7 GB |
+
+- A block is stored as a fingerprint that depends on the stall, so `settle` hashed each ticket for each stall: 630 million hashes. It now tries the keys that the staff attest,
+  then those that it has already resolved, and scans the tickets only for a fingerprint that remains.
+- Each stall's requests and index are freed once they are restated as accounts, and the ceilings are one flat map. The two were measured only together.
+- Memory is still linear, at 3.8 kB per sale, because each sale becomes an account with its own maps. Settling one stall at a time would remove most of that, and is not done.
+
+Issuing 210,000 tickets took 10.5 s and 231 MB on one thread of a release build.
