@@ -37,6 +37,7 @@ by a new customer, with a code that was printed before the staff joined. Each ro
 
 In the device simulation's seeds 1420000 to 1421499, 331 purchases moved. All 246 final checks were paid within 3 s. Two seeds failed:
 [bug 1423](bugs/bug-1423-purchase-waits-for-a-refresh-for-ever.md), and an oracle that did not know the new stall's staff yet.
+Seeds 1430000 to 1432999 then found [bug 1424](bugs/bug-1424-standby-backs-off-on-an-idle-channel.md) in 3 of 548 checks.
 
 ## Wrong guesses
 

@@ -15,7 +15,8 @@ use huddle_types::{
 use crate::frame::{Frame, Part, Query, SessionName};
 use crate::seal::{Session, StallSecret, seal_value, unseal_value};
 
-/// A customer repeats its `Hello` at this interval, and so does a standby.
+/// A customer repeats its `Hello` at this interval, and so does a standby. A standby does not back off: its estimate of the load
+/// can be minutes old (bug 1424), and any answer of a busy till ends its probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// On a broadcast medium, a standby overhears an answer to one of the customer's first three attempts, and sends no probe.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(450);
@@ -215,7 +216,7 @@ impl Standby {
             // Without a broadcast medium, only a probe shows that the till has returned.
             Some(_) if self.is_silent => self.send_frame(Destination::Broadcast, &self.probe.clone()),
             Some((_, count)) if count < PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) => {
-                self.suspicion = Some((now + PROBE_INTERVAL.mul_f64(self.link.get_backoff_factor(now)), count + 1));
+                self.suspicion = Some((now + PROBE_INTERVAL, count + 1));
                 self.send_frame(Destination::Broadcast, &self.probe.clone());
             }
             Some(_) => {
@@ -230,5 +231,41 @@ impl Standby {
     /// Returns when to call [`poll_transmit`](Self::poll_transmit).
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.suspicion.map(|(due_at, _)| due_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::SecretKey;
+
+    use super::*;
+
+    /// Bug 1424.
+    #[test]
+    fn verdict_time_does_not_depend_on_earlier_loss() {
+        let config = StandbyConfig {
+            group: GroupId([1; 32]),
+            group_key: GroupKey([2; 32]),
+            vendor_seed: KeySeed([3; 32]),
+            key: SecretKey::from_seed([4; 32]).get_public_key(),
+            medium: Medium::Broadcast,
+            max_payload_bytes: 1200,
+        };
+        let mut now = Instant::default();
+        let mut standby = Standby::new(now, config).unwrap();
+        standby.set_rank(Some(0));
+        // One in 16 datagrams of another group arrives.
+        let mut other_link = CustomerLink::new(&GroupId([5; 32]), 1200, 0).unwrap();
+        for datagram in (0..1600).flat_map(|_| other_link.seal_frame(&[0], 1.0).unwrap()).step_by(16) {
+            now += PROBE_INTERVAL;
+            standby.handle_datagram(now, PeerId(1), &datagram);
+        }
+        let started_at = now + Duration::from_secs(60);
+        standby.check_till(started_at);
+        while let Some(due_at) = standby.poll_timeout() {
+            now = due_at;
+            while standby.poll_transmit(now).is_some() {}
+        }
+        assert_eq!((standby.get_till_state(), now - started_at), (TillState::Silent, PROBE_INTERVAL * PROBE_COUNT));
     }
 }

@@ -1,9 +1,10 @@
-//! Runs a few dozen seeds. `huddle-device-sim replay SEED` prints the trace of one that fails.
+//! Runs the first seeds. `huddle-device-sim replay SEED` prints the trace of one that fails.
 
 use huddle_device_sim::{Report, run_seed, sum_counts};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-const SEED_COUNT: u64 = 64;
+/// About one seed in 60 reaches `draw_overlap`.
+const SEED_COUNT: u64 = 128;
 
 /// The seeds must reach each of these, or else they show little.
 const REQUIRED_COUNTS: &[&str] = &[
