@@ -69,7 +69,7 @@ Two layers of events decide a payment, but each layer needs about half as many f
 A sleep and wake among 30 still takes about 235 kB in 750 events. By the rules those are five orderings: the notice, its checkpoint, the payment with the `Resume`, that checkpoint, and the new voter's first event.
 Not built: sleepers that stay in the roster, and checkpoints that wake nobody. A voter's barrier in an idle group also still requests a checkpoint, where any payload would do.
 
-`camp` misses its limits at 32% airtime, so bytes are probably not the cause. Seed 7101 had latency p99 5.1 s, arrivals of 1.1 s at the median and 55 s at most, and 141 false suspensions. That run was not traced.
+`camp` misses its limits at 32% airtime on average. The cause is [catch-up while every group is busy](crowded-catch-up.md).
 
 ## Forty stalls
 

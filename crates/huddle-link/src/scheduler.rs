@@ -45,6 +45,8 @@ pub(crate) struct ServiceRates {
     pub max_own: Option<f64>,
     /// How many members this node assumes to contend for `total`, however few of them it hears.
     pub min_contender_count: f64,
+    /// Whether the shared stream ignores `min_contender_count`, because those contenders are the members that wait for it.
+    pub is_stream_uncontended: bool,
     /// How many senders each overheard one stands for, because of loss and range.
     pub senders_per_heard: f64,
     /// The same for turns.
@@ -198,7 +200,9 @@ impl Scheduler {
         let is_deferred = self.rates.max_own.is_some() && matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
         let time = time.max(self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into()));
         let (sent_at, airtime) = self.last_datagram;
-        let time = time.max(sent_at + airtime.mul_f64((self.rates.min_contender_count - 1.0) / self.rates.total));
+        let is_uncontended = is_shared_stream && self.rates.is_stream_uncontended;
+        let contender_count = if is_uncontended { 1.0 } else { self.rates.min_contender_count };
+        let time = time.max(sent_at + airtime.mul_f64((contender_count - 1.0) / self.rates.total));
         match class {
             TrafficClass::Message => {
                 time.max(self.last_message.0 + self.last_message.1.div_f64(self.rates.max_own_messages))
@@ -269,6 +273,7 @@ mod tests {
         max_own_messages: 1.0,
         max_own: None,
         min_contender_count: 1.0,
+        is_stream_uncontended: false,
         senders_per_heard: 1.0,
         turns_per_heard: 1.0,
     };

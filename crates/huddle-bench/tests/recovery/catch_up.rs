@@ -20,6 +20,18 @@ fn member_that_was_paused_during_a_commit_catches_up_at_once() {
     assert!(report.findings.catch_up_ms.max < 3000.0, "{report}");
 }
 
+/// Bug 1302: each group's stream had a sixteenth of its tenth of the channel, and the median was 16 to 31 s.
+#[test]
+fn members_of_ten_groups_that_wake_together_on_one_channel_catch_up() {
+    let report = run_to_convergence(
+        "duration_s = 40\ngroup = {members = 20, count = 10}\nload.transfers_per_s = 0.01\n\
+         radio = {contention = true, bitrate_bps = 1500000}\n\
+         fault = [{at_s = 1, kind = 'pause', count = 2, spread_s = 10, duration_s = 25}, \
+         {at_s = 1, kind = 'sleep', count = 1, duration_s = 25}]",
+    );
+    assert!(report.findings.arrival_ms.p50 < 13_000.0, "{report}");
+}
+
 #[test]
 fn first_records_survive_the_loss_of_the_founders_disk_right_after_formation() {
     // The last seed draws the founder.

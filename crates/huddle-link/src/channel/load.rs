@@ -24,6 +24,10 @@ pub const GUARANTEED_FRACTION: f64 = 0.25;
 /// The most of a group's share that turns leave to members that sync. This many of those sync within the guarantee.
 const MAX_SYNC_FRACTION: f64 = 0.5;
 const SPARE_MEMBER_COUNT: usize = 6;
+/// Up to this roster size a checkpoint is a few symbols, and most syncs are customers', which start no further checkpoint.
+const MAX_SMALL_VOTER_COUNT: usize = 8;
+/// About what [`GUARANTEED_FRACTION`] gives a group that is alone on a channel of 1 Mbit/s, in symbols per second.
+const LONE_GROUP_GUARANTEE: Traffic = Traffic { frame_count: 24.0, bytes: 19_200.0 };
 /// Over several hops the roster does not tell how many members out of range join or sync. The middle of three hops hears two
 /// thirds of them. With a lower factor it would take a saturated channel for one with idle airtime.
 const RELAYED_HIDDEN_FACTOR: f64 = 1.5;
@@ -50,6 +54,8 @@ const SLOW_TIME_CONSTANT_S: f64 = 20.0;
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Shares {
     pub turns: f64,
+    /// The part of the group's share that turns leave to a running sync, because other groups have made that share small.
+    pub stream: f64,
     pub service: ServiceRates,
 }
 
@@ -154,13 +160,14 @@ impl LoadMeter {
                     / (self.message_senders.len() as f64 * senders_per_heard).clamp(1.0, MAX_CONTENDER_COUNT)
             }
         };
-        let service = ServiceRates {
+        let mut service = ServiceRates {
             total,
             guaranteed,
             backfill,
             max_own_messages,
             max_own: None,
             min_contender_count: 1.0,
+            is_stream_uncontended: false,
             senders_per_heard,
             turns_per_heard,
         };
@@ -171,7 +178,13 @@ impl LoadMeter {
         let absent_fraction = if self.is_relayed { MAX_SYNC_FRACTION } else { absent_fraction };
         let sync_activity = (2.0 * model.compute_airtime_s(self.get_rate(TrafficClass::Sync)) / guaranteed).min(1.0);
         let yielded = self.borrowed_utilization.min(guaranteed).max(sync_activity * absent_fraction * group_share);
-        Shares { turns: group_share - yielded, service }
+        // A checkpoint does not shrink with the share. The journal would outgrow a stream that had only its usual part.
+        let stream_rate = model.compute_airtime_s(LONE_GROUP_GUARANTEE).min((1.0 - GUARANTEED_FRACTION) * group_share);
+        let stream_rate = if topology.voter_count > MAX_SMALL_VOTER_COUNT { stream_rate } else { 0.0 };
+        let stream = sync_activity * self.foreign_fraction * stream_rate;
+        service.guaranteed = guaranteed.max(stream);
+        service.is_stream_uncontended = stream > 0.0;
+        Shares { turns: group_share - yielded.max(stream), stream, service }
     }
 
     /// Returns 0 where a page reaches only some of the members that lack it.

@@ -656,7 +656,7 @@ impl ChannelEstimator {
         let TurnLoss { median_fraction, collided_fraction, .. } = self.turn_loss;
         let factor = ((1.0 - median_fraction + LOSS_TOLERANCE) / self.delivery_ratio).clamp(0.5, 1.0).powi(2);
         let service = &mut self.shares.service;
-        let min_total = self.shares.turns + service.guaranteed / 2.0;
+        let min_total = self.shares.turns + self.shares.stream.max(service.guaranteed / 2.0);
         service.total =
             factor * (service.total * (1.0 - COLLISION_BACKOFF * collided_fraction)).max(min_total.min(service.total));
         self.shares.turns *= factor;
