@@ -110,6 +110,8 @@ pub struct PayoutBatch {
     pub is_final: bool,
     /// The rate of each payee that has none of its own.
     pub commission_rate: CommissionRate,
+    /// The payees that have a rate of their own, by key.
+    pub own_rates: BTreeMap<PublicKey, CommissionRate>,
     /// The length of each settled group's log.
     pub log_lengths: BTreeMap<GroupId, u64>,
     /// By payee.
@@ -126,8 +128,8 @@ impl PayoutBatch {
         let list_entitlements = |batch: &Self| {
             Vec::from_iter(batch.lines.iter().map(|line| (line.payee.clone(), line.owed, line.commission)))
         };
-        (self.is_final, self.commission_rate, &self.log_lengths)
-            == (other.is_final, other.commission_rate, &other.log_lengths)
+        (self.is_final, self.commission_rate, &self.own_rates, &self.log_lengths)
+            == (other.is_final, other.commission_rate, &other.own_rates, &other.log_lengths)
             && list_entitlements(self) == list_entitlements(other)
     }
 }
@@ -139,7 +141,7 @@ pub struct PayoutOptions {
     pub is_final: bool,
     /// The rate for all takings since the start of the event. By default it is that of the last batch, or zero.
     pub commission_rate: Option<CommissionRate>,
-    /// The payees that have a rate of their own, by key.
+    /// The payees that have a rate of their own, by key. Any other keeps its own rate of the last batch, if it had one.
     pub own_rates: BTreeMap<PublicKey, CommissionRate>,
 }
 
@@ -216,6 +218,8 @@ impl PayoutJournal {
             return Err(PayoutError::NotFinal);
         }
         let commission_rate = options.commission_rate.or(last.map(|last| last.commission_rate)).unwrap_or_default();
+        let mut own_rates = last.map(|last| last.own_rates.clone()).unwrap_or_default();
+        own_rates.extend(&options.own_rates);
         let mut claims =
             BTreeMap::from_iter(self.paid_totals.iter().map(|(payee, (name, _))| (payee.clone(), (name.clone(), 0))));
         claims.extend(
@@ -223,14 +227,15 @@ impl PayoutJournal {
         );
         let lines = claims.into_iter().filter_map(|(payee, (name, owed))| {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
-            let rate = options.own_rates.get(&payee.key).copied().unwrap_or(commission_rate);
+            let rate = own_rates.get(&payee.key).copied().unwrap_or(commission_rate);
             let commission = if is_takings { rate.compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
             let is_listed = (is_takings || options.is_final) && (owed > 0 || paid_before > 0);
             is_listed.then_some(PayoutLine { payee, name, owed, commission, paid_before })
         });
         let (previous_id, is_final) = (last.map(PayoutBatch::compute_id), options.is_final);
-        let batch = PayoutBatch { previous_id, issuer, is_final, commission_rate, log_lengths, lines: lines.collect() };
+        let lines = lines.collect();
+        let batch = PayoutBatch { previous_id, issuer, is_final, commission_rate, own_rates, log_lengths, lines };
         Ok(last.is_none_or(|last| !last.has_same_inputs(&batch)).then_some(batch))
     }
 }

@@ -42,7 +42,8 @@ pub struct BlockListCommand {
     /// Also block each ticket of this CSV file, whose column "ticket_key" has its key or its text
     #[arg(long = "add", value_name = "FILE")]
     added_file: Option<PathBuf>,
-    /// Also block the tickets of this gate batch that --journal does not list as sold
+    /// Also block the tickets of this gate batch that --journal does not list as sold. Pass the cashier's own copy: only
+    /// that shows whether the journal is the latest
     #[arg(long = "add-unsold", value_name = "FILE", requires = "journal_file")]
     batch_file: Option<PathBuf>,
     /// The journal of --add-unsold

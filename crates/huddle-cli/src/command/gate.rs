@@ -1,7 +1,7 @@
 //! Sells tickets at a gate from a batch that the issuer signed beforehand, with no node and no issuer key.
 //!
-//! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row is durable before the ticket's
-//! secret is shown. The batch keeps the secrets of only the unsold tickets and of the latest sale.
+//! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row and its mark in the batch are durable
+//! before the ticket's secret is shown. So a journal that lacks a marked ticket is refused. The batch keeps the secrets of only the unsold tickets and of the latest sale.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -17,9 +17,11 @@ use super::format::format_table;
 use super::issuer::SigningOptions;
 use super::membership::render_qr_code;
 use super::output::{Unsuccessful, build_error};
-use crate::spreadsheet::{encode_sheet, escape_text, format_time, is_unambiguous_text};
+use crate::spreadsheet::{Sheet, encode_sheet, escape_text, format_time, is_unambiguous_text};
 
-const BATCH_HEADER: [&str; 5] = ["cashier", "amount", "currency", "ticket_key", "ticket"];
+/// Holds `sold` or `unsold`. Only a batch has it.
+const STATE_COLUMN: &str = "gate_state";
+const BATCH_HEADER: [&str; 6] = ["cashier", "amount", "currency", "ticket_key", "ticket", STATE_COLUMN];
 const JOURNAL_HEADER: [&str; 7] = ["sold_at", "sale_id", "cashier", "amount", "currency", "ticket_key", "ticket"];
 /// Each sale rewrites the batch and the journal.
 const MAX_BATCH_SIZE: usize = 20_000;
@@ -27,6 +29,13 @@ const MAX_BATCH_SIZE: usize = 20_000;
 /// Returns whether `path` is the journal of a gate that has sold nothing.
 pub fn is_empty_journal(path: &Path) -> bool {
     is_header_only(path, &JOURNAL_HEADER)
+}
+
+/// Fails if `sheet` is a batch, whose unsold tickets would count as sold.
+pub fn check_not_batch(sheet: &Sheet) -> Result<()> {
+    let cause = "this is a gate's batch, which also has the unsold tickets; pass its journal";
+    ensure!(sheet.find_column(STATE_COLUMN)?.is_none(), sheet.header.build_error(cause));
+    Ok(())
 }
 
 fn parse_amount(currency: &Currency, text: &str) -> Result<Amount> {
@@ -76,7 +85,7 @@ impl BatchCommand {
         });
         write_file(&self.journal_file, encode_sheet(&JOURNAL_HEADER, Vec::<Vec<String>>::new()))?;
         check_absent(&self.output_file)?;
-        write_file(&self.output_file, encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_cells())))?;
+        write_file(&self.output_file, encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_row(false))))?;
         let total: i128 = values.iter().copied().map(i128::from).sum();
         let text = format!(
             "Issued {} in {} tickets to {}.",
@@ -88,6 +97,7 @@ impl BatchCommand {
     }
 }
 
+#[derive(Clone)]
 struct BatchEntry {
     cashier: String,
     ticket: Ticket,
@@ -100,6 +110,10 @@ impl BatchEntry {
         let Ticket { key, currency, value, .. } = &self.ticket;
         let cashier = escape_text(&self.cashier);
         vec![cashier, currency.format_amount(*value), currency.code().to_owned(), key.to_string(), self.text.clone()]
+    }
+
+    fn format_row(&self, is_sold: bool) -> Vec<String> {
+        [self.format_cells(), vec![if is_sold { "sold" } else { "unsold" }.to_owned()]].concat()
     }
 
     fn has_secret(&self) -> bool {
@@ -133,13 +147,20 @@ pub struct GateFiles {
 
 impl Drawer {
     fn read(batch_file: &Path, journal_file: &Path) -> Result<Self> {
-        let mut keys = BTreeSet::new();
+        let (mut keys, mut marked_keys) = (BTreeSet::new(), BTreeSet::new());
         let entries = read_sheet(batch_file, "ticket", |sheet| {
             let parse_ticket =
                 |text: &str| ListedTicket::parse_any_form(text).map(|listed| (listed.ticket, text.to_owned()));
             let (tickets, cashiers) =
                 (sheet.parse_column("ticket", parse_ticket)?, sheet.parse_column("cashier", str::parse)?);
-            for (row, (ticket, _)) in sheet.rows.iter().zip(&tickets) {
+            let is_sold = |text: &str| match text.to_lowercase().as_str() {
+                "sold" => Ok(true),
+                "unsold" => Ok(false),
+                _ => Err("expected sold or unsold"),
+            };
+            let marks = sheet.parse_column(STATE_COLUMN, is_sold)?;
+            for ((row, (ticket, _)), is_sold) in sheet.rows.iter().zip(&tickets).zip(marks) {
+                marked_keys.extend(is_sold.then_some(ticket.key));
                 ensure!(keys.insert(ticket.key), row.build_error("an earlier row has the same ticket"));
                 ensure!(
                     ticket.currency == tickets[0].0.currency,
@@ -154,9 +175,23 @@ impl Drawer {
         })?;
         let mut drawer =
             Self { entries, sales: BTreeMap::new(), journal_rows: vec![JOURNAL_HEADER.map(str::to_owned).into()] };
-        if is_empty_journal(journal_file) {
-            return Ok(drawer);
+        if !is_empty_journal(journal_file) {
+            drawer.read_journal(journal_file, &keys)?;
         }
+        if let Some(key) = marked_keys.iter().find(|key| !drawer.sales.contains_key(key)) {
+            return Err(build_error(
+                "invalid_journal",
+                format!(
+                    "{} lacks the sale of ticket {key}, so it is an old copy or another cashier's",
+                    journal_file.display()
+                ),
+            ));
+        }
+        Ok(drawer)
+    }
+
+    /// `keys` are those of the batch's tickets.
+    fn read_journal(&mut self, journal_file: &Path, keys: &BTreeSet<PublicKey>) -> Result<()> {
         read_sheet(journal_file, "ticket", |sheet| {
             sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
             let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
@@ -166,11 +201,11 @@ impl Drawer {
             // `huddle issuer reissue` appends the replacements.
             for (row, listed) in sheet.rows.iter().zip(tickets).filter(|(_, listed)| listed.revocation.is_none()) {
                 ensure!(keys.contains(&listed.ticket.key), row.build_error("the ticket is not in --batch"));
-                let is_first = drawer.sales.insert(listed.ticket.key, row.cells[id_column].clone()).is_none();
+                let is_first = self.sales.insert(listed.ticket.key, row.cells[id_column].clone()).is_none();
                 ensure!(is_first, row.build_error("an earlier row has the same ticket"));
             }
-            drawer.journal_rows = [sheet.header].into_iter().chain(sheet.rows).map(|row| row.cells).collect();
-            Ok(drawer)
+            self.journal_rows = [sheet.header].into_iter().chain(sheet.rows).map(|row| row.cells).collect();
+            Ok(())
         })
     }
 
@@ -180,6 +215,16 @@ impl Drawer {
 
     fn get_currency(&self) -> &Currency {
         &self.entries[0].ticket.currency
+    }
+
+    /// Returns the batch in which the ticket with `latest_key` is the only sold one with its secret.
+    fn encode_batch(&self, latest_key: &PublicKey) -> Vec<u8> {
+        let format_row = |entry: &BatchEntry| match &entry.ticket.key {
+            key if key == latest_key => entry.format_row(true),
+            key if self.sales.contains_key(key) => entry.redact().format_row(true),
+            _ => entry.format_row(false),
+        };
+        encode_sheet(&BATCH_HEADER, self.entries.iter().map(format_row))
     }
 
     /// Returns the journal with a sale of `entry`.
@@ -254,12 +299,11 @@ fn sell_ticket(
 ) -> Result<(BatchEntry, bool)> {
     let _lock = lock_parent_directory(journal_file)
         .with_context(|| format!("cannot lock the directory of {}", journal_file.display()))?;
-    let mut drawer = Drawer::read(batch_file, journal_file)?;
+    let drawer = Drawer::read(batch_file, journal_file)?;
     let value = parse_amount(drawer.get_currency(), amount)?;
     let is_repeated =
         |entry: &BatchEntry| !id.is_empty() && drawer.sales.get(&entry.ticket.key).is_some_and(|each| each == id);
-    if let Some(index) = drawer.entries.iter().position(is_repeated) {
-        let entry = drawer.entries.swap_remove(index);
+    if let Some(entry) = drawer.entries.iter().find(|entry| is_repeated(entry)) {
         let (key, sold) = (entry.ticket.key, entry.ticket.currency.format_money(entry.ticket.value));
         ensure!(
             entry.ticket.value == value,
@@ -268,11 +312,9 @@ fn sell_ticket(
         let cause =
             format!("sale {id:?} sold ticket {key}, whose secret a later sale has erased; the operator can reissue it");
         ensure!(entry.has_secret(), build_error("invalid_argument", cause));
-        return Ok((entry, false));
-    }
-    if let Some(entry) = drawer.iter_unsold().find(|entry| !entry.has_secret()) {
-        let cause = "has no secret and no sale, so --journal is an old copy or --batch is a redacted one";
-        return Err(build_error("invalid_journal", format!("ticket {} {cause}", entry.ticket.key)));
+        // A crash may have followed the journal's row.
+        write_file(batch_file, drawer.encode_batch(&key))?;
+        return Ok((entry.clone(), false));
     }
     let Some(entry) = drawer.iter_unsold().find(|entry| entry.ticket.value == value) else {
         let message = format!(
@@ -281,12 +323,10 @@ fn sell_ticket(
         );
         return Err(build_error("sold_out", message));
     };
-    let rows = drawer.entries.iter().map(|each| {
-        if drawer.sales.contains_key(&each.ticket.key) { each.redact().format_cells() } else { each.format_cells() }
-    });
-    write_file(batch_file, encode_sheet(&BATCH_HEADER, rows))?;
+    ensure!(entry.has_secret(), build_error("invalid_argument", "--batch is a copy without secrets"));
     write_file(journal_file, drawer.encode_journal(entry, id))?;
-    Ok((BatchEntry { text: entry.text.clone(), ..entry.redact() }, true))
+    write_file(batch_file, drawer.encode_batch(&entry.ticket.key))?;
+    Ok((entry.clone(), true))
 }
 
 #[derive(Default, Serialize)]

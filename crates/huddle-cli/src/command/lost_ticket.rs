@@ -114,6 +114,7 @@ impl ReissueCommand {
                 sheet.header.number == 1,
                 sheet.header.build_error("the file is rewritten, so remove the rows above this header")
             );
+            super::gate::check_not_batch(&sheet)?;
             let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
             Ok((sheet, tickets))
         })?;

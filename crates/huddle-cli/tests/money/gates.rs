@@ -98,3 +98,34 @@ async fn ticket_that_a_cashier_spends_without_a_sale_is_flagged() {
     );
     assert_eq!(rows.iter().filter(|row| row["cashier"] == "Ann").count(), 1);
 }
+
+/// Bug 1471.
+#[tokio::test]
+async fn journal_that_lacks_the_latest_sale_blocks_and_reports_nothing() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    let old_journal = std::fs::read(operator.get_path("journal.csv")).unwrap();
+    operator.run_text(format!("gate sell 20 {FILES}")).await;
+    operator.run_text("issuer redact --tickets ann.csv --output listed.csv").await;
+    operator.write_file("journal.csv", old_journal);
+    for batch in ["ann.csv", "listed.csv"] {
+        for command in ["gate report --batch", "issuer block-list --key issuer.key --output blocks.bin --add-unsold"] {
+            let output = operator.run_command(format!("{command} {batch} --journal journal.csv --json")).await;
+            get_error_message(output, "invalid_journal");
+        }
+    }
+    assert!(!operator.get_path("huddle-decisions.csv").exists());
+}
+
+/// Bug 1472.
+#[tokio::test]
+async fn batch_is_refused_as_a_file_of_sold_tickets() {
+    let festival = Festival::start().await;
+    issue_batch(&festival.operator, "3x20").await;
+    festival.operator.run_text("issuer redact --tickets ann.csv --output listed.csv").await;
+    festival.close_stall("Bar").await;
+    for batch in ["ann.csv", "listed.csv"] {
+        let output = festival.run_settle(&format!("--tickets {batch} --json")).await;
+        assert!(get_error_message(output, "invalid_csv").contains("pass its journal"));
+    }
+}

@@ -117,3 +117,19 @@ async fn reissue_adds_no_secret_to_a_file_without_any() {
     let totals = festival.run_settle("--json").await.expect_json(0)["currencies"][0]["totals"]["tickets"].take();
     assert_eq!([&totals["reissued"], &totals["leftover"]], [10_000, 10_000]);
 }
+
+/// Bug 1470.
+#[tokio::test]
+async fn vendors_own_commission_outlasts_its_column() {
+    let festival = Festival::start().await;
+    let customer = festival.serve_new_customer("Ada", &festival.ticket["ticket"], "40").await;
+    festival.save_statement("Bar").await;
+    let vendor = &festival.vendor["vendor"];
+    festival.operator.write_file("vendors.csv", format!("vendor,commission_percent\n{vendor},10"));
+    festival.run_payout("--new-journal").await.expect_text(0);
+    festival.operator.write_file("vendors.csv", format!("vendor\n{vendor}"));
+    assert_eq!(festival.run_payout("--json").await.expect_json(0)["is_new"], false);
+    customer.run_line(festival.format_purchase("20").await).await;
+    festival.save_statement("Bar").await;
+    assert_eq!(festival.run_payout("--json").await.expect_json(0)["lines"][0]["pay"], 1800);
+}

@@ -13,7 +13,7 @@ use super::columns::InputColumns;
 use super::decisions::{DecisionFile, DecisionsOption, LostStallOption};
 use super::{RefusedFile, Report};
 use crate::command::files::{EncodingOption, read_sheet};
-use crate::command::gate::is_empty_journal;
+use crate::command::gate::{check_not_batch, is_empty_journal};
 use crate::command::issuer::parse_id;
 use crate::command::output::build_error;
 use crate::spreadsheet::Sheet;
@@ -131,6 +131,7 @@ impl SettlementInputs {
         };
         for path in self.tickets.iter().filter(|path| !is_empty_journal(path)) {
             let tickets = self.encoding.read_sheet(path, "ticket", &[], |sheet| {
+                check_not_batch(&sheet)?;
                 let tickets = sheet.parse_column("ticket", parse_ticket)?;
                 columns.tickets.add_sheet(&sheet, &Vec::from_iter(tickets.iter().map(|each| each.ticket.key)), &[])?;
                 Ok(tickets)
