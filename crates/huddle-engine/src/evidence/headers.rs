@@ -18,6 +18,7 @@ use super::history::HeaderHistory;
 use crate::context::Context;
 use crate::message::{BranchMessage, EventTag};
 use crate::node_view::NodeView;
+use crate::presence::MAX_SMALL_VOTER_COUNT;
 
 /// The skipped events whose announcements are not finished.
 const SKIPPED_TIPS: Table<(), BTreeSet<EventId>> = Table::new("engine.skipped_tips");
@@ -28,6 +29,9 @@ const MAX_HEADER_COUNT: usize = 10;
 const ANNOUNCEMENT_COUNT: u32 = 4;
 /// The delay of the first announcement, which leaves the channel to the sync. It doubles with each one.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(4);
+/// Members that return together announce together, and each announcement has several answers. In a large group each waits
+/// for a random part of this much per voter, which is about six times the airtime that they take at 1 Mbit/s.
+const ANNOUNCEMENT_SPREAD_PER_VOTER: Duration = Duration::from_millis(100);
 /// Bounds how long a large or slow group of several hops leaves a fork unexposed.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(120);
 /// Times the number of members, the interval between a node's answers. Announcements are not signed.
@@ -44,6 +48,15 @@ pub(super) struct Headers {
 }
 
 impl Headers {
+    /// Returns the time of the next announcement, and draws it if there is none.
+    fn schedule_announcement(&mut self, context: &mut Context, first_delay: Duration) -> Instant {
+        *self.announce_at.get_or_insert_with(|| {
+            let voter_count = context.ledger.roster().voters.len();
+            let rank = if voter_count > MAX_SMALL_VOTER_COUNT { context.rng.random_range(0..voter_count) } else { 0 };
+            context.now + first_delay * (1 << self.sent_count) + ANNOUNCEMENT_SPREAD_PER_VOTER * rank as u32
+        })
+    }
+
     /// Returns the tips to announce now, and removes them if this is their last announcement.
     fn take_announcement(&mut self) -> Vec<EventId> {
         let tips = Vec::from_iter(self.skipped_tips.iter().copied().take(MAX_TAG_COUNT));
@@ -128,22 +141,22 @@ impl Evidence {
             return;
         }
         let first_delay = self.compute_announcement_delay(context.node(), gossip, link);
-        let headers = &mut self.headers;
-        let announce_at = *headers.announce_at.get_or_insert(context.now + first_delay * (1 << headers.sent_count));
+        let announce_at = self.headers.schedule_announcement(context, first_delay);
         if !context.check_timer(announce_at) {
             return;
         }
         let ids = self.headers.take_announcement();
         self.send_event_tags(context, &self.list_last_headers(ids.into_iter()), false);
         let headers = &mut self.headers;
-        headers.announce_at =
-            (!headers.skipped_tips.is_empty()).then_some(context.now + first_delay * (1 << headers.sent_count));
+        headers.announce_at = None;
         if headers.skipped_tips.is_empty() {
             context.store.delete_row(&SKIPPED_TIPS, &());
+            return;
         } else if headers.sent_count == 0 {
             context.store.put_row(&SKIPPED_TIPS, &(), &headers.skipped_tips);
         }
-        context.set_deadline(self.headers.announce_at);
+        let announce_at = headers.schedule_announcement(context, first_delay);
+        context.set_deadline(Some(announce_at));
     }
 
     /// Returns the last held header up to each of `ids`, unless its voter is exposed.
