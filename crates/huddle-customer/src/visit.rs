@@ -27,7 +27,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// At 20% loss each way and 10% collisions, one exchange in a hundred needs more attempts. Later ones back off.
 const PROMPT_ATTEMPT_COUNT: u32 = 6;
-/// The same while the channel is beyond its target.
+/// The same while the channel is beyond its target, unless a share has arrived. Most of that purchase's airtime is spent.
 const LOADED_PROMPT_ATTEMPT_COUNT: u32 = 2;
 /// The voters' shares of one result follow each other within about this part of the expected wait.
 const SHARE_SPREAD_DIVISOR: u32 = 5;
@@ -455,10 +455,11 @@ impl Visit {
         self.hello.map(|(time, _)| time.max(self.presence.get_expiry()))
     }
 
-    fn draw_retry_interval(&mut self, now: Instant, base: Duration, attempt_count: u32) -> Duration {
+    fn draw_retry_interval(&mut self, now: Instant, base: Duration, attempt_count: u32, is_ordered: bool) -> Duration {
         let load_factor = self.link.get_backoff_factor(now);
         let base = base.max(RETRY_INTERVAL).mul_f64(load_factor);
-        let prompt_count = if load_factor > 1.0 { LOADED_PROMPT_ATTEMPT_COUNT } else { PROMPT_ATTEMPT_COUNT };
+        let prompt_count =
+            if load_factor > 1.0 && !is_ordered { LOADED_PROMPT_ATTEMPT_COUNT } else { PROMPT_ATTEMPT_COUNT };
         let backoff = 1 << attempt_count.saturating_sub(prompt_count).min(u8::BITS);
         (base * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.1))
     }
@@ -470,7 +471,7 @@ impl Visit {
         let attempt_count = attempt_counts.chain(self.hello.map(|(_, count)| count)).min().unwrap_or(0);
         let is_repeated = (1..PROMPT_ATTEMPT_COUNT).contains(&attempt_count);
         if let Some((_, attempt_count)) = self.hello.filter(|_| self.get_hello_time() <= Some(now)) {
-            let due_at = now + self.draw_retry_interval(now, RETRY_INTERVAL, attempt_count + 1);
+            let due_at = now + self.draw_retry_interval(now, RETRY_INTERVAL, attempt_count + 1, false);
             self.hello = Some((due_at, attempt_count.saturating_add(1)));
             parts.push(Part::Hello);
         }
@@ -550,7 +551,8 @@ impl Visit {
                 self.limit_wait((wait / 3).max(inquiry.submitted_at.map_or(Duration::ZERO, |time| (now - time) / 2)))
             }
         };
-        let due_at = now + self.draw_retry_interval(now, base, attempt_count);
+        let is_ordered = inquiry.has_shares();
+        let due_at = now + self.draw_retry_interval(now, base, attempt_count, is_ordered);
         let inquiry = self.inquiries.get_mut(&subject)?;
         (inquiry.due_at, inquiry.attempt_count) = ((!is_stopped).then_some(due_at), attempt_count);
         inquiry.unacknowledged_since = is_request.then_some(now);

@@ -16,9 +16,9 @@ const PERIODIC_INTERVAL_MS: u64 = 10_000;
 /// time. So above this roster size, a periodic checkpoint also waits for about this many events.
 const MAX_SMALL_VOTER_COUNT: usize = 8;
 const PERIODIC_EVENT_COUNT: usize = 2500;
-/// A checkpoint costs several voters more airtime than a sale request. So while they order only those, it waits for this
-/// many, which take about [`PERIODIC_EVENT_COUNT`] events.
-const PERIODIC_SALE_COUNT: usize = 256;
+/// A checkpoint costs several voters more airtime than a sale request. So after one of those it waits for this many records,
+/// which take about [`PERIODIC_EVENT_COUNT`] events.
+const PERIODIC_RECORD_COUNT: usize = 256;
 /// The least active time from the start of any checkpoint to the start of a requested one.
 const REQUESTED_INTERVAL_MS: u64 = 1000;
 const RECENT_CHECKPOINT_COUNT: usize = 16;
@@ -31,16 +31,14 @@ pub(crate) struct CheckpointSchedule {
     pub yielding_voter: Option<VoterId>,
     active_time_ms: u64,
     block_count: usize,
-    sale_count: usize,
-    has_other_records: bool,
+    record_count: usize,
+    has_sales: bool,
 }
 
 impl CheckpointSchedule {
     pub fn count_record(&mut self, body: &RecordBody) {
-        match body {
-            RecordBody::Sale(_) => self.sale_count += 1,
-            _ => self.has_other_records = true,
-        }
+        self.record_count += 1;
+        self.has_sales |= matches!(body, RecordBody::Sale(_));
     }
 }
 
@@ -204,9 +202,8 @@ impl Ledger {
     fn is_checkpoint_due(&self) -> bool {
         let (CheckpointSchedule { is_requested, active_time_ms, block_count, .. }, voter_count) =
             (self.schedule, self.roster.voters.len());
-        let has_few_sales = voter_count > 1
-            && !self.schedule.has_other_records
-            && (1..PERIODIC_SALE_COUNT).contains(&self.schedule.sale_count);
+        let has_few_sales =
+            voter_count > 1 && self.schedule.has_sales && self.schedule.record_count < PERIODIC_RECORD_COUNT;
         let is_worthwhile = !self.genesis.is_v3()
             || voter_count <= MAX_SMALL_VOTER_COUNT && !has_few_sales
             || block_count * voter_count >= PERIODIC_EVENT_COUNT;
