@@ -72,6 +72,69 @@ A first version exempted stalls, and gained nothing: the peak group is one.
 `steady.toml` with all 80 nodes on one core for 25 s finalized 58, 5, 166, 148 and 187 transfers/s in successive 5 s intervals, of 150 offered, with a p99 of 13 s and no refusal.
 Release 0.4.1 had reached 41/s in a study of 40 s. The period takes about 10 s to adapt, because a request at most triples it and needs a turn. The run includes the gains above.
 
+## Other groups' frames
+
+From here on the machine's load average was 40 to 190, and its scheduler gave a whole run one share. Latencies of large runs are therefore poor, and each figure is one run.
+
+In a festival shard, a phone in no group took 0.2 to 0.3% of a core, and woke 36 to 44 times per second for frames that it dropped. At 6 Mbit/s the emulator could not
+serve 600 stations. A member needs of a foreign frame only its sender, time, length and two clear bytes, and a phone in no group needs nothing. So a station now gives
+the emulator a filter. The runs are `festival.toml` without a peak group, with 30 s of load soon after formation.
+
+| Run | Build | Member, % | In no group, % | Emulator's sending thread, % | Unfinished payments |
+| --- | --- | --- | --- | --- | --- |
+| 10 groups, 1 Mbit/s | No filter | 1.50 | 0.31 | 9.7 | Not recorded |
+| | Foreign frames whole, up to 250 ms late | 1.19 | 0.046 | 6.8 | Not recorded |
+| 20 groups, 6 Mbit/s | No filter | 0.39, with frames dropped 2 s late | 0.059 | 23.2 | 17 of 63 |
+| | Late headers, or nothing (chosen) | 0.90 | 0.003 | 8.3 | 0 of 63 |
+
+The last row's mean is 0.54% per node, against a target of 0.45%, and its p99 was still 15 s. **The gain is the emulator's only.** On UDP multicast a node still
+reads every frame, so the rows without a filter show a phone's cost there. A socket filter and a second socket could give it the same, and were not built.
+
+A node's estimate of the channel's load can now be 250 ms old when it sends its first frame. Any frame that it sends or that wakes it brings the rest.
+
+## Feedback under overload
+
+| Finding | Change | Result |
+| --- | --- | --- |
+| A frame that the emulator sent late counted as a wait for a core, in every batch. The sum exceeded the elapsed time, so each turn could triple the period. | `BatchMeter` counts each instant once, and ignores a frame that arrived before the previous read. | Found by reading, and not measured by itself |
+| Nodes that share a core wait for it only near saturation. So the period fell at once after each rise, and the group stalled again. | A raised period falls by an eighth per period. | Below |
+| At 6 Mbit/s a peak group took turns every 100 ms. A late node was soon out of reach of repair, and was suspended. | Above a sustained 2.5% of a core, a voter asks for events up to 3 ms apart. | Below |
+
+`steady.toml` with seed 7, and all 80 nodes on one core for 60 s:
+
+| Build | Final entries/s, of 150 | p50 and p99 of the run, s | Refusals | Intervals of 4 s with none final |
+| --- | --- | --- | --- | --- |
+| Before | 130 | 9.2, 23.0 | 38 | 3 |
+| All three changes, and others of the protocol | 143 | 5.4, 12.7 | 0 | 0 |
+
+The same group at 6 Mbit/s with contention, for 25 s. The second run had more than twice the wait for a core.
+
+| Build | Events | CPU | Written, kB/s | False suspensions | p99, s | Converged |
+| --- | --- | --- | --- | --- | --- | --- |
+| Without the budget | 29,324 | 6.9% | 296 | 23 | 54 | No |
+| With it | 13,615 | 5.4% | 212 | 13 | 23 | Yes |
+
+Both are bad: a voter that gets no core for seconds is still suspended. The budget's cost on an idle machine was not measured. It should bring a busy group on a fast
+channel near the latency of 1 Mbit/s. A fixed least period would also have slowed lone payments, for little gain: among 50 simulated voters, periods of 62, 81 and 111 ms took 2,398,
+1,680 and 1,741 events for formation and 11 payments, at a p50 of 502, 553 and 664 ms.
+
+## What gained little or nothing
+
+| Attempt | Result |
+| --- | --- |
+| Caching each voter's vote per slot (kept) | The election fell from about 10% to 2% of the profile of quiet groups. The peak group's CPU time did not change measurably: 3.98 and 4.06% before, 4.02 and 4.33% with every change here. |
+| Scanning for proofs at the heartbeat, and keeping commit threads for 30 s (kept) | An idle node's timer wakes 1.4 times per second instead of 2.4. Idle CPU stayed at 0.16%. |
+| One codegen unit per crate, and `huddle-node` optimized for size | 4.49 to 4.52% in one mixed group, and the same resident set |
+| Those and mimalloc | 4.50%, and 1.4 MB more. The allocator's 10% of the profile is presumably cache misses. |
+| Asking for a period of 1.7 commits on a slow disk | With syncs of 200 ms, 30 simulated voters made 6% fewer events, and p50 rose from 1.8 to 2.5 s. Such syncs still double a quiet group's events. |
+
+## Floors
+
+- **Idle CPU.** A cold wake-up costs about 150 µs on this virtual machine, and an idle member of 80 has 8 per second. Of its 0.16%, 0.035 is the API's thread, which the harness polls. The target of 0.05% needs fewer hellos.
+- **Writes.** A busy payer's trace had 13 commits per second: 70 kB/s of log, 53 of seals and 14 of counter. That is twice the target before redb's 105 kB/s, so
+  segments cannot reach it while each commit has its own pages and seal. They were not built. The kernel counted 80 kB/s more than the trace, perhaps for whole folios.
+- **Memory.** Of 38 MB at peak, 20 are the binary's shared pages and 15 are private. A member of a quiet group has 7 to 11 private MB, and a phone in no group 3.7.
+
 ## Not built
 
 | Step | Estimate, and what it needs |
@@ -81,5 +144,4 @@ Release 0.4.1 had reached 41/s in a study of 40 s. The period takes about 10 s t
 | Fewer commits | A node has 8 to 18 per second, of at least two pages each. With the counter that alone exceeds 70 kB/s. |
 | One DAG for gossip and consensus; incremental vote counts | About 3% and 4% of the CPU time, by the profile |
 | Slower turns while no payment is unordered | A prototype saved 14 to 17% of a quiet group's events, and added 44 to 104 ms to a payment's p50. |
-| A longer period on a slow disk | Syncs of 200 ms added 55% more events in a simulation. |
-| A `CommitPipeline` component | `engine/commits.rs` is still part of `Engine`. |
+| Skipping turns for longer on a slow disk | A voter skips for at most 200 ms, so that nobody reports its silence. That report would have to allow for the disk too. |
