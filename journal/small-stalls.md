@@ -8,7 +8,7 @@
 `arena` had p99 27 to 30 s against a limit of 2.5 s, and `market` 3.1 to 3.8 s against 2 s. The channel carries 125 kB/s, and `arena` has 8 purchases per second.
 Above about 65% of the airtime, collisions add retries faster than they leave room for them. So a purchase must take under 9 kB, and 8 kB for any margin.
 
-| Bytes per first purchase in `arena` | Before, seed 1 | After, seed 2 | Least without loss |
+| Bytes per first purchase in `arena` | Before, seed 1 | After the first step below, seed 2 | Least without loss |
 | --- | --- | --- | --- |
 | `Hello` and `Open` | 1,230 | 1,000 | 590 |
 | `Open` with the roster's chain | 1,000 | 820 | 570; 0 with a current code |
@@ -62,7 +62,21 @@ The optimum is flat. The engine takes about 900 bytes more than the model: idle 
 | Before | 30 s (seed 1) | `market` 3.8 s |
 | The ledger's rule, self-clocked turns, and a periodic checkpoint only after 256 sales. They were not measured apart. | 2.7, 3.2 s (seeds 1, 2) | `market` 1.7 s |
 | A customer with the founder's roster no longer doubles its retries; it asks for the roster early; tills drop a request for it that crossed it | 2.4 to 2.6 s (seed 2) | |
-RESULTS
+| Any sale defers the periodic checkpoint to 256 records; no early backoff once a share has arrived | 3.0, 2.5, 2.5 s for 3.0, 2.3, 2.8 (seeds 11 to 13): within noise | |
+
+## Results
+
+Full-length runs on seeds that no tuning used.
+
+| Scenario | Limit of p99 | p99 in s, seeds 4101 to 4103 | Verdict |
+| --- | --- | --- | --- |
+| `arena` | 2.5 s | 2.86, 2.71, 2.38 | Misses on two seeds. p50 is 1.1 s, at 54% of the airtime. |
+| `market` | 2 s | 1.76, 1.83, 1.69 | Holds |
+| `food_stalls`, `walk_up` | | 0.74, 0.70 (seed 4101) | Hold |
+| `busy_stall` | 1.5 s | 6.0, 5.7 (two seeds) | Misses, as before (6.2 on seed 1). p50 rose from 1.2 to about 1.3 s, and the maximum from 12 to about 20 s. |
+
+Twice `arena`'s load for 40 s (seeds 4101, 4102) finishes 8.1 and 8.6 purchases per second, against 6.9 and 6.7 before the surge. From 10 s after its end, p50 is back at 1.2 s, but p99 is 4.5 and 5.1 s.
+`arena` was not run on real processes.
 
 ## Overload
 
