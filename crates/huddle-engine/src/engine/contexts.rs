@@ -1,7 +1,7 @@
 //! Lends the engine's state to its components, and applies their outputs.
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Account, AccountId, Instant, Item, Position};
+use huddle_types::{Account, AccountId, Item, Position};
 
 use super::hook::get_hook;
 use super::{Engine, Hook, HookContext};
@@ -184,7 +184,7 @@ impl Engine {
     /// Installs `hook` until the engine stops, replacing any earlier one.
     #[cfg(feature = "hook")]
     #[inline(never)] // `.ci/hook` looks for its symbol.
-    pub fn set_hook(&mut self, now: Instant, hook: Box<dyn Hook>) {
+    pub fn set_hook(&mut self, now: huddle_types::Instant, hook: Box<dyn Hook>) {
         self.begin_call(now);
         self.hook = Some(hook);
     }
