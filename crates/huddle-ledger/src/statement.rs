@@ -171,6 +171,7 @@ impl Statement {
             .chain(tail_voters)
             .chain(self.exporter.map(|(key, _)| key))
             .all(|key| key == self.genesis.founder);
+        let voter_keys = ledger.roster().voters.iter().map(|voter| voter.key).collect();
         let (state, sales_index) = (ledger.state, ledger.sales);
         ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(
@@ -196,6 +197,7 @@ impl Statement {
             verified_sales,
             sale_receipt: None,
             is_signed_by_founder_only,
+            voter_keys,
             reconciled_accounts: None,
             unproven_balances: BTreeMap::new(),
             contested_refunds: Vec::new(),
@@ -224,6 +226,7 @@ pub struct VerifiedStatement {
     /// Whether the statement was part of a receipt.
     pub(crate) is_receipt: bool,
     is_signed_by_founder_only: bool,
+    voter_keys: BTreeSet<PublicKey>,
     pub(crate) reconciled_accounts: Option<Vec<Account>>,
     /// The part of each balance in `reconciled_accounts` that may belong to another account.
     pub(crate) unproven_balances: BTreeMap<AccountId, i128>,
@@ -262,6 +265,21 @@ impl VerifiedStatement {
         let is_staff = |account: &Account| !account.extension.is_customer || self.state.hosts.contains_key(&account.id);
         let is_staff_key = |key| self.list_accounts().iter().any(|account| account.key == key && is_staff(account));
         self.is_receipt || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
+    }
+
+    /// Lists the keys of a vendor's staff that neither vote nor have left. Each may have opened a failover stall by itself.
+    pub fn list_standby_keys(&self) -> Vec<PublicKey> {
+        let has_failover = self.genesis().is_v5() && self.genesis().extension.vendor.is_some();
+        let staff = self
+            .list_accounts()
+            .into_iter()
+            .filter(|each| has_failover && each.is_open() && !each.extension.is_customer);
+        staff.map(|account| account.key).filter(|key| !self.voter_keys.contains(key)).collect()
+    }
+
+    /// Returns the sale whose receipt this statement stands for, if it does.
+    pub fn get_receipt_sale(&self) -> Option<SaleId> {
+        self.sale_receipt.as_ref().map(|receipt| receipt.id)
     }
 
     /// Returns whether only the founder signed this statement, and dissolved its history before anybody else could vote. Only

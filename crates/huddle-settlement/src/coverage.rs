@@ -6,6 +6,7 @@
 //!
 //! No clock dates that list. An *answer* is a statement that signs the operator's challenge, or for a replacement the
 //! ticket's block. Each device that opened a stall must answer, because only it knows what it opened next.
+//! So must each standby, which opens a failover stall unasked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -27,7 +28,7 @@ pub struct StaleSource {
     pub name: Name,
     /// The time of a stall's last known block, or of the export of a vendor's last statement, by that device's clock.
     pub known_until_ms: TimestampMs,
-    /// The vendor's stalls whose founders have not signed the challenge, or do not hold the block.
+    /// The vendor's stalls whose founders or standbys have not signed the challenge, or do not hold the block.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unanswered_stalls: Vec<GroupId>,
 }
@@ -50,7 +51,10 @@ impl fmt::Display for StaleSource {
             SourceId::Vendor(_) => {
                 write!(formatter, "STALE \"{name}\": the vendor may have a later stall")?;
                 self.unanswered_stalls.iter().try_for_each(|group| {
-                    write!(formatter, "; the device that opened {group} has not answered (--lost-stall if it is gone)")
+                    write!(
+                        formatter,
+                        "; the till or other staff of {group} has not answered (--lost-stall if it is gone)"
+                    )
                 })
             }
         }
@@ -123,7 +127,7 @@ impl Coverage<'_> {
         self.shows_block(statement) || known_stalls.get_attestation().is_some_and(is_attested)
     }
 
-    /// Returns `None` if `vendor` has answered, and otherwise the stalls whose founders have not. `copies` are its files.
+    /// Returns `None` if `vendor` has answered, and otherwise the stalls whose founders or standbys have not. `copies` are its files.
     fn find_unanswered_stalls(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<Vec<GroupId>> {
         let answers = Vec::from_iter(copies.iter().filter(|copy| self.is_answer(copy)));
         // A founder stores the blocks that its stall orders.
@@ -134,6 +138,16 @@ impl Coverage<'_> {
             if self.terms.lost_groups.contains(&group) {
                 lost_devices.insert(founder);
             } else if !devices.contains(&founder) {
+                unanswered.push(group);
+            }
+        }
+        let mut latest_copies = BTreeMap::new();
+        for &copy in copies.iter().filter(|copy| !self.terms.lost_groups.contains(copy.group())) {
+            let latest = latest_copies.entry(*copy.group()).or_insert(copy);
+            *latest = std::cmp::max_by_key(*latest, copy, |each| (each.log().length(), each.list_standby_keys()));
+        }
+        for (group, latest) in latest_copies {
+            if !unanswered.contains(&group) && !latest.list_standby_keys().iter().all(|key| devices.contains(key)) {
                 unanswered.push(group);
             }
         }

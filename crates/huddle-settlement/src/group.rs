@@ -1,11 +1,11 @@
 //! Settles one group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{Clearing, Payment, VerifiedStatement};
 use huddle_types::{
     Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Position, PublicKey, RecordBody,
-    TimestampMs,
+    SaleId, TimestampMs,
 };
 use serde::Serialize;
 
@@ -30,6 +30,9 @@ pub struct GroupSettlement {
     pub is_closed: bool,
     /// The number of entries in the statement.
     pub log_length: u64,
+    /// The sales of which a customer's receipt is among the files.
+    #[serde(skip)]
+    pub receipt_sales: BTreeSet<SaleId>,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -158,6 +161,7 @@ impl GroupSettlement {
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
             log_length: statement.log().length(),
+            receipt_sales: BTreeSet::new(),
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,

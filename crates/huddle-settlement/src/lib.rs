@@ -134,7 +134,9 @@ fn settle_groups(
     coverage.report_vendors(&copies_by_group, &mut settlement);
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
     let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
+    let mut receipt_sales = BTreeMap::new();
     for (group, copies) in copies_by_group {
+        receipt_sales.insert(group, copies.iter().filter_map(VerifiedStatement::get_receipt_sale).collect());
         let attestations = copies.iter().filter_map(|copy| copy.get_known_stalls()?.get_attestation());
         let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
@@ -182,6 +184,7 @@ fn settle_groups(
         for (mut group, withheld) in payouts.into_iter().map(withholding::GroupPayouts::into_settlement) {
             group.accounts.retain(|account| account.account < FIRST_SALE_ACCOUNT);
             group.add_sale_charge_back(sale_charge_backs[&group.group]);
+            group.receipt_sales = receipt_sales.remove(&group.group).unwrap_or_default();
             settlement.groups.push(group);
             settlement.withheld_groups.extend(withheld);
         }

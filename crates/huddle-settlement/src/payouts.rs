@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{AccountId, Currency, GroupId, Hash, Name, PublicKey};
+use huddle_types::{AccountId, Currency, GroupId, Hash, Name, PublicKey, SaleId};
 use serde::{Deserialize, Serialize};
 
 use crate::{IssuerSettlement, Settlement, Terms};
@@ -114,6 +114,8 @@ pub struct PayoutBatch {
     pub own_rates: BTreeMap<PublicKey, CommissionRate>,
     /// The length of each settled group's log.
     pub log_lengths: BTreeMap<GroupId, u64>,
+    /// The group and the id of each sale that had a receipt among the files, which may prove more than any log.
+    pub receipt_sales: BTreeSet<(GroupId, SaleId)>,
     /// By payee.
     pub lines: Vec<PayoutLine>,
 }
@@ -130,6 +132,7 @@ impl PayoutBatch {
         };
         (self.is_final, self.commission_rate, &self.own_rates, &self.log_lengths)
             == (other.is_final, other.commission_rate, &other.own_rates, &other.log_lengths)
+            && self.receipt_sales == other.receipt_sales
             && list_entitlements(self) == list_entitlements(other)
     }
 }
@@ -166,6 +169,11 @@ pub enum PayoutError {
         /// The length in the settlement, or 0 if that omits the group.
         length: u64,
     },
+    /// The files lack a customer's receipt from this group that the last batch had.
+    #[error(
+        "the last batch had a customer's receipt from group {0} that these files lack; pass the earlier receipts too"
+    )]
+    MissingReceipt(GroupId),
     /// A final batch needs [`Settlement::are_leftovers_final`].
     #[error("the settlement is incomplete or its leftovers are provisional")]
     NotFinal,
@@ -207,12 +215,17 @@ impl PayoutJournal {
         let issuer =
             terms.issuer.filter(|&key| last.is_none_or(|last| last.issuer == key)).ok_or(PayoutError::Issuer)?;
         let groups = settlement.groups.iter().filter(|group| group.issuer == issuer);
-        let log_lengths = BTreeMap::from_iter(groups.map(|group| (group.group, group.log_length)));
+        let log_lengths = BTreeMap::from_iter(groups.clone().map(|group| (group.group, group.log_length)));
         for (&group, &expected_length) in last.into_iter().flat_map(|last| &last.log_lengths) {
             let length = log_lengths.get(&group).copied().unwrap_or(0);
             if length < expected_length {
                 return Err(PayoutError::ShorterLog { group, expected_length, length });
             }
+        }
+        let receipt_sales =
+            BTreeSet::from_iter(groups.flat_map(|group| group.receipt_sales.iter().map(|&id| (group.group, id))));
+        if let Some(&(group, _)) = last.and_then(|last| last.receipt_sales.difference(&receipt_sales).next()) {
+            return Err(PayoutError::MissingReceipt(group));
         }
         if options.is_final && !settlement.are_leftovers_final {
             return Err(PayoutError::NotFinal);
@@ -235,7 +248,16 @@ impl PayoutJournal {
         });
         let (previous_id, is_final) = (last.map(PayoutBatch::compute_id), options.is_final);
         let lines = lines.collect();
-        let batch = PayoutBatch { previous_id, issuer, is_final, commission_rate, own_rates, log_lengths, lines };
+        let batch = PayoutBatch {
+            previous_id,
+            issuer,
+            is_final,
+            commission_rate,
+            own_rates,
+            log_lengths,
+            receipt_sales,
+            lines,
+        };
         Ok(last.is_none_or(|last| !last.has_same_inputs(&batch)).then_some(batch))
     }
 }

@@ -69,6 +69,21 @@ fn omitted_or_shortened_log_and_broken_chain_are_refused() {
     assert_eq!(journal.append_batch(journal.batches()[0].clone()), Err(PayoutError::BrokenChain));
 }
 
+/// Bug 1475.
+#[test]
+fn omitted_receipt_is_refused() {
+    let (mut stall, ticket) = (TestGroup::new(create_stall_genesis(0, 0)), TestSource::issue_ticket(0, VALUE));
+    let (mut journal, options) = (PayoutJournal::default(), PayoutOptions::default());
+    stall.sell(&ticket, 0..100);
+    let statement = export_statement(&mut stall);
+    let (_, request) = stall.sell(&ticket, 100..700);
+    let receipt = stall.sign_sale_receipt(&request, stall.ledger.find_sale_result(&request.terms).unwrap());
+    let receipt = huddle_ledger::VerifiedSaleReceipt::verify(receipt, &DirectVerifier).unwrap().into_statement();
+    assert_eq!(pay_batch(&mut journal, vec![statement.clone(), receipt], &options)["vendor-0"], 700);
+    let result = journal.plan_batch(&settle(vec![statement], &create_terms()), &create_terms(), &options);
+    assert_eq!(result, Err(PayoutError::MissingReceipt(*stall.ledger.group())));
+}
+
 #[test]
 fn registered_stall_is_paid_nightly_and_leftovers_only_in_a_final_batch() {
     let mut genesis = create_stall_genesis(0, 0);

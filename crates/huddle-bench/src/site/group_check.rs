@@ -53,8 +53,12 @@ impl<'a> GroupCheck<'a> {
         Self { plan, index, members, statements: Vec::new(), latencies_us: Vec::new(), violations: Vec::new() }
     }
 
-    pub fn has_founder_statement(&self) -> bool {
-        self.statements.iter().any(|statement| statement.get_exporter() == Some(statement.genesis().founder))
+    /// Returns whether the founder and each standby have exported a statement.
+    pub fn has_required_statements(&self) -> bool {
+        let has_exported = |key| self.statements.iter().any(|statement| statement.get_exporter() == Some(key));
+        self.find_closing_statement().is_some_and(|closing| {
+            closing.list_standby_keys().into_iter().chain([closing.genesis().founder]).all(has_exported)
+        })
     }
 
     pub fn find_closing_statement(&self) -> Option<&VerifiedStatement> {

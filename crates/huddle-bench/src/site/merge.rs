@@ -129,7 +129,7 @@ impl SiteReport {
             }
             let closing = check.find_closing_statement();
             evidence.is_complete &=
-                closing.is_some() && (group.kind != GroupKind::Stall || check.has_founder_statement());
+                closing.is_some() && (group.kind != GroupKind::Stall || check.has_required_statements());
             if let Some(statement) = closing.filter(|_| group.kind == GroupKind::Kitty) {
                 let credits = statement.list_accounts().into_iter().map(|account| i128::from(account.balance.max(0)));
                 evidence.kitty_credits.insert(*statement.group(), credits.sum());

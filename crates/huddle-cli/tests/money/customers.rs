@@ -267,6 +267,7 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
     }
     market.till.wait_for_status(|status| status.voter_count == 4).await;
     market.save_output(&market.till, "statement", "empty.json").await;
+    market.save_output(&staff[0], "statement", "early.json").await;
     let position = market.ada.run_line(format!("buy {} 12", market.code)).await["position"].take();
     market.save_output(&market.ada, &format!("receipt {position}"), "receipt.json").await;
     assert!(market.operator.run_text("verify receipt.json").await.contains("12.00 EUR"));
@@ -283,7 +284,8 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
     assert_eq!(get_remaining_value(&market.ada).await, 3500);
     market.save_output(&staff[2], "statement", "statement.json").await;
     market.save_output(&market.ada, "ticket evidence", "evidence").await;
-    for files in ["empty.json statement.json", "empty.json statement.json receipt.json evidence"] {
+    for files in ["empty.json early.json statement.json", "empty.json early.json statement.json receipt.json evidence"]
+    {
         assert_eq!(market.settle_files(files).await, (0, "15.00".to_owned(), "35.00".to_owned()), "{files}");
     }
 }

@@ -140,7 +140,7 @@ test("settlement pays each vendor its sales, and accuses nobody", async () => {
   const challenge = (await runCommand("issuer", "challenge")).trim();
   await selectTab(tacos, "More");
   await clickButton(tacos, "Closing statement");
-  for (const till of [tacos, coffee]) {
+  for (const till of [tacos, coffee, sam]) {
     await clickButton(till, "Answer the operator’s challenge");
     await till.getByRole("textbox", { name: "Challenge" }).fill(challenge);
     paths.push(await downloadFile(till, "Save the statement"));

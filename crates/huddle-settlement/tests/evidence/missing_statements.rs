@@ -317,9 +317,24 @@ fn answer_of_former_staff_does_not_replace_that_of_the_till() {
     let [till_file, staff_file] = [FOUNDER, staff].map(|id| export_answer(&stall, id, attest_challenge(CHALLENGE)));
     let settlement = settle_files(&[&staff_file], &create_challenge_terms());
     assert_eq!((settlement.are_leftovers_final, &settlement.stale_sources[0].unanswered_stalls), (false, &vec![group]));
-    assert!(settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final);
+    assert!(settle_files(&[&till_file, &staff_file], &create_challenge_terms()).are_leftovers_final);
 
     let lost_terms = Terms { lost_groups: [group].into(), ..create_challenge_terms() };
     assert!(settle_files(&[&staff_file], &lost_terms).are_leftovers_final);
     assert!(!settle_files(&[&export_answer(&stall, staff, Attestation::default())], &lost_terms).are_leftovers_final);
+}
+
+/// Bug 1473.
+#[test]
+fn standby_must_answer_because_it_may_have_a_failover_stall() {
+    for has_left in [false, true] {
+        let mut stall = open_stall(0);
+        let standby = stall.join_by_invite();
+        if has_left {
+            stall.submit_operation(standby, Operation::Leave).unwrap();
+        }
+        close_group(&mut stall, FOUNDER);
+        let till_file = export_answer(&stall, FOUNDER, attest_challenge(CHALLENGE));
+        assert_eq!(settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final, has_left);
+    }
 }

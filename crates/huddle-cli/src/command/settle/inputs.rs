@@ -41,7 +41,7 @@ pub struct SettlementInputs {
     /// that unused ones are paid back too; may be repeated
     #[arg(long, value_name = "FILE", requires = "issuer")]
     top_ups: Vec<PathBuf>,
-    /// The text from `huddle issuer challenge`, created after the event. Each device that opened a stall needs a statement
+    /// The text from `huddle issuer challenge`, created after the event. Each of a vendor's devices needs a statement
     /// that signs it; until then the leftovers are provisional, and the exit status is 3
     #[arg(long, value_name = "TEXT", requires = "vendors")]
     challenge: Option<Challenge>,
