@@ -1,6 +1,5 @@
 //! Service to neighbors: holds each one's latest request, and answers it unless a better placed member does.
 
-mod assistant;
 mod cache;
 mod checkpoints;
 mod offers;
@@ -12,12 +11,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_link::blob::{Blob, BlobTag, Order, Requester, Symbol, Topic};
+use huddle_link::blob::{Blob, Order, Requester, Symbol, Topic};
 use huddle_link::{MemberId, Priority, Sender};
 use huddle_store::Result;
 use huddle_types::{Destination, Height, Instant, TimestampMs, Voter};
 
-use self::assistant::{Assistant, count_stream_senders};
 use self::cache::PieceCache;
 use self::offers::PendingOffers;
 use self::sync::SyncServer;
@@ -94,10 +92,6 @@ impl Demand {
 #[derive(Default)]
 struct Response {
     blobs: Vec<Blob>,
-    /// The tags of those that every server builds alike.
-    common_tags: Vec<BlobTag>,
-    /// The tags of the checkpoint's anchors and signatures, which differ between servers.
-    own_tags: [Option<BlobTag>; 2],
     /// Whether a checkpoint or its signatures are yet to come.
     is_incomplete: bool,
     is_spare: bool,
@@ -111,7 +105,6 @@ pub(crate) struct Server {
     cache: PieceCache,
     offers: PendingOffers,
     sync: SyncServer,
-    assistant: Assistant,
     earliest_service_time: Instant,
     /// When this member last ordered a stream, or overheard a symbol of one.
     stream_time: Instant,
@@ -210,12 +203,6 @@ impl Server {
             false => Requester::Address(sender.peer),
         };
         let (now, key, is_sender) = (context.now, (requester, request.slot), is_sender(rank));
-        if request.slot == Slot::Sync && is_sender {
-            self.assistant.remove_request(sender.peer);
-        } else if request.slot == Slot::Sync {
-            let shared_rank = Self::compute_rank(context, shared, sender.member, 0);
-            self.assistant.handle_request(context, sender, &request, shared_rank);
-        }
         let previous = self.demands.remove(&key);
         if !is_sender || request.subject.is_none() {
             context.link.blob_sender().cancel_order(key.0, key.1 as u8);
@@ -288,7 +275,6 @@ impl Server {
 
     pub fn handle_timeout(&mut self, context: &mut Context, shared: &mut Shared) -> Result<()> {
         self.serve_due_requests(context, shared)?;
-        self.assistant.serve_requests(context, shared, &mut self.sync, &mut self.cache)?;
         self.offers.send_granted(context, shared);
         Ok(())
     }
@@ -363,20 +349,14 @@ impl Server {
             return Ok(Some(true));
         }
         let mut order = demand.create_order(shared, response.blobs);
-        let is_assisted = count_stream_senders(context, &demand.subject) > 1;
-        if is_assisted {
-            order.blobs.sort_by_key(|(blob, _)| response.common_tags.contains(&blob.tag()));
-        }
         if response.is_spare {
             order.priority = Priority::Spare;
         }
         let is_short = order.blobs.iter().map(|(blob, _)| blob.bytes().len()).sum::<usize>() <= MAX_BUNDLE_BYTES;
         // Several requesters share the single pieces instead.
         let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(context.now) <= 2;
-        let is_unstarted = is_alone
-            && !is_assisted
-            && !demand.is_streaming
-            && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
+        let is_unstarted =
+            is_alone && !demand.is_streaming && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
         demand.is_streaming |= !order.blobs.is_empty();
         demand.has_order = !order.blobs.is_empty();
         if is_short && is_unstarted && !response.is_incomplete && (2..=MAX_PIECE_COUNT).contains(&order.blobs.len()) {
@@ -396,7 +376,7 @@ impl Server {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.get_service_time().into_iter().chain(self.offers.send_time).chain(self.assistant.poll_timeout()).min()
+        self.get_service_time().into_iter().chain(self.offers.send_time).min()
     }
 
     fn get_service_time(&self) -> Option<Instant> {

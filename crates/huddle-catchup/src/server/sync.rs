@@ -271,8 +271,7 @@ impl SyncServer {
                 }
                 response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
             }
-            let common_tags = response.blobs.iter().map(Blob::tag).collect();
-            return Ok(Response { is_incomplete: true, common_tags, ..response });
+            return Ok(Response { is_incomplete: true, ..response });
         }
         let Some(plan) = plan else { return Ok(response) };
         // Each of a few requesters gets its checkpoint sooner by queueing than by waiting to share the next.
@@ -328,15 +327,7 @@ impl SyncServer {
         let is_incomplete = signatures.is_none() && is_pending && !context.is_stalled;
         let chunks = build_chunks(context, cache, &encoded.dictionary, state)?;
         let blobs = [chain, chunks, Some(encoded.state), Some(encoded.anchors), signatures];
-        let common_tags = blobs[..3].iter().flatten().map(Blob::tag).collect();
-        let own_tags = [3, 4].map(|index| blobs[index].as_ref().map(Blob::tag));
-        Ok(Response {
-            blobs: blobs.into_iter().flatten().collect(),
-            common_tags,
-            own_tags,
-            is_incomplete,
-            is_spare: false,
-        })
+        Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete, is_spare: false })
     }
 }
 
