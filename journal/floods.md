@@ -83,3 +83,29 @@ The platform's queue depth is not portable. So the prototype used the scheduler'
 
 It is not in the code. The gain is within the spread between seeds, the limit is 10 s, and its cost under fades, where the channel looks full between them, was not measured.
 A byte budget per member was not built: at the onset a flooder gets 1.25% of the channel and an honest voter needs 0.85%, which a busy payer exceeds.
+
+## One stream from several voters
+
+A trace of arrivals in `dishonest` showed the server at 3 to 4% of the channel, which is its equal share beside three flooders and four forgers. Half of that went to cheats that had fallen behind.
+A newcomer's 33 kB then take over 15 s. The forgers' queued offers also raised its round trip to 2 to 3 s, so it asked for a missing piece only every 5 to 7 s.
+
+In the prototype, during a flood the lowest ranks all send symbols of the chunks and the state, three of them per flooder. One in four first sends its own anchors, and one its signatures.
+The commit "Send a newcomer's checkpoint from several voters during a flood" holds the last variant, and the next commit reverts it.
+
+`dishonest` with 62 s of load, two joins at 36 s and a drain of 30 s. Each cell has the slowest arrival and the payments' p99 in seconds, and the false suspensions. The builds also differ in other changes to gossip, which redraw the runs.
+
+| Variant | Seed 2 | Seed 3 | Seed 4 | Converged |
+| --- | --- | --- | --- | --- |
+| One server | 44.6, 5.3, 1 | 35.8, 3.8, 1 | Over 56, 81, 4 | 2 of 3 |
+| For every requester, and the round trip capped at 0.6 s among forgers | Over 56, 77, 7 | 3.5, 4.1, 0 | Not run | 1 of 2 |
+| For newcomers only, without the cap | Over 56, 80, 7 | 17.0, 14.2, 2 | 22.1, 40.0, 2 | 0 of 3 |
+
+With 40 members at 500 kbit/s and backpressure, the slowest arrival fell from over 83, 87 and 95 s to 27, 30 and 25 s, and a fourth run stayed over 95 s. Ignoring the measured round trip among forgers made those runs worse:
+the anchors then counted as forged 2.6 s after their checkpoint.
+
+**It is not in the code.** Arrivals gain, but in two runs of the last row the server of rank 0 was itself behind at the end, and no run separates that from the other changes.
+
+The wrong guess was that the assistants caused the collapse on seed 2. It starts at 12 s, when three members begin to double-spend under the flood, and so before any newcomer. Seed 4 has the same collapse with one server.
+The median latency is then 10 to 20 s for up to 20 s, and voters fall behind and are suspended. That collapse was not traced, and it should come first.
+
+Another run showed a strict attempt that lasted its whole timeout of 32 s without a checkpoint. Its named voter was probably a cheat.

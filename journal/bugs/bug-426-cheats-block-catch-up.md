@@ -84,3 +84,7 @@ seconds old when they installed it: height 175 reached its first member at 176 s
 [bug 950](bug-950-forged-addresses-made-every-peer-suspect.md) does not help, and no other was tried.
 
 **Test.** `a_random_scenario_of_40_members_keeps_every_promise_and_converges` passes since `5d40f260`. No other seeds were run, so that may be chance.
+
+## The server's airtime
+
+One server has 3 to 4% of a flooded channel. [Several voters that send one stream](../floods.md#one-stream-from-several-voters) made arrivals faster, but that change is not in the code.
