@@ -310,14 +310,15 @@ impl Customer {
                 exchange.start_refresh(now, purchases);
             }
             let (submitted_ms, sequence) = (context.read_wall_clock(), tables.customer.get_next_sequence());
-            let attempts = purchases.iter_unsigned().filter(|each| !each.order.is_independent && !order.is_independent);
+            let record = PurchaseRecord::new(id.clone(), sequence, order, submitted_ms);
+            let attempts = purchases.iter_unsigned().filter(|each| record.is_second_attempt_of(each));
             let mut records = Vec::from_iter(attempts.map(|each| each.withdraw(Rejection::Superseded, submitted_ms)));
             drop(tables);
-            if !order.is_independent {
+            if !record.order.is_independent {
                 exchange.restart_retries(now);
             }
             exchange.send_hello(context, now);
-            records.push(PurchaseRecord::new(id.clone(), sequence, order, submitted_ms));
+            records.push(record);
             commit_submission(context, records.into_iter().map(|record| Row::Purchase(group_id, Box::new(record))))
         })
     }

@@ -57,7 +57,7 @@ pub(crate) struct Order {
     /// The only ticket to draw on.
     pub ticket: Option<PublicKey>,
     pub timeout_s: u32,
-    /// Whether it is no second attempt of another purchase, and no other is one of it.
+    /// Whether it is no second attempt of another purchase.
     pub is_independent: bool,
     /// Whether the client chose the id, and the key is from another device, which may have paid under that id.
     pub may_be_foreign: bool,
@@ -95,6 +95,14 @@ pub(crate) enum Progress {
 }
 
 impl PurchaseRecord {
+    /// Returns whether this must not be paid together with `other`, a purchase that is pending at the same stall. A further
+    /// order has second attempts too, but only later ones. A transfer has none.
+    pub fn is_second_attempt_of(&self, other: &Self) -> bool {
+        let is_earlier_purchase =
+            other.sequence < self.sequence && matches!(other.order.request, Request::Purchase { .. });
+        !self.order.is_independent && (!other.order.is_independent || is_earlier_purchase)
+    }
+
     pub fn new(id: SubmissionId, sequence: u64, order: Order, submitted_ms: TimestampMs) -> Self {
         Self { id, sequence, order, submitted_ms, progress: Progress::Unsigned, foreign_result: None, is_left: false }
     }

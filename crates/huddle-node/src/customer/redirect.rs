@@ -15,12 +15,10 @@ use crate::device_store::Row;
 fn list_movable_purchases(context: &Context, group_id: GroupId, code: &StallCode) -> Vec<PurchaseRecord> {
     let (tables, target_id) = (context.store.lock_tables(), code.genesis.compute_group_id());
     let purchases = tables.customer.get_purchases(group_id);
-    let is_first_attempt =
-        |record: &PurchaseRecord| record.get_request().is_some() && !record.order.is_independent && !record.is_left;
-    let has_first_attempt = purchases.iter_open().any(is_first_attempt);
+    let signed = Vec::from_iter(purchases.iter_open().filter(|each| each.get_request().is_some() && !each.is_left));
     // Only the silent stall knows whether another device has paid the id, or anybody the price code.
     let is_movable = |record: &&PurchaseRecord| {
-        (record.order.is_independent || !has_first_attempt)
+        !signed.iter().any(|first| record.is_second_attempt_of(first))
             && !record.order.may_be_foreign
             && !record.order.has_price()
             && !tables.customer.get_purchases(target_id).by_id.contains_key(&record.id)

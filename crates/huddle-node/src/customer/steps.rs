@@ -170,7 +170,7 @@ impl Step<'_> {
             let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
             self.build_row(record.withdraw(reason, self.now_ms))
         };
-        unsigned.filter(|record| !record.order.is_independent && !paid.order.is_independent).map(refuse).collect()
+        unsigned.filter(|record| record.is_second_attempt_of(paid)).map(refuse).collect()
     }
 
     /// Adds `returns` to the tickets. Returns the rows of those whose secrets a restore has removed.
@@ -201,7 +201,6 @@ impl Step<'_> {
             (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
         let mut funds = Funds::new(&visit.code.genesis, purchases, self.tickets);
         let signed = Vec::from_iter(purchases.iter_open().filter(|record| record.get_request().is_some()));
-        let has_first_attempt = signed.iter().any(|record| !record.order.is_independent);
         let awaits_top_up = purchases.top_ups.values().any(|record| record.foreign_use.is_none());
         let min_position = purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
         let mut rows = Vec::new();
@@ -215,7 +214,7 @@ impl Step<'_> {
                 _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
                 _ if record.order.may_be_paid_elsewhere() && is_index_incomplete != Some(false) => continue,
-                _ if has_first_attempt && !record.order.is_independent => continue,
+                _ if signed.iter().any(|first| record.is_second_attempt_of(first)) => continue,
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,
             };

@@ -254,6 +254,31 @@ async fn second_attempt_is_not_paid_and_a_further_order_is() {
     assert_eq!((scenario.get_funds(), scenario.get_takings()), ((40, 0), 60));
 }
 
+/// Bug 1474: both were paid.
+#[tokio::test]
+async fn second_attempt_of_a_further_order_is_not_paid() {
+    let scenario = Scenario::start();
+    let (customer, code) = (&scenario.customer, &scenario.code);
+    let submit_further_order = |id: &str| {
+        let options = PurchaseOptions { is_further_order: true, ..PurchaseOptions::default() };
+        customer.node.pay_code(code, "", id.parse().unwrap(), 30, String::new(), options).unwrap();
+    };
+    scenario.channel.set_blocked(true);
+    submit_further_order("unsigned");
+    submit_purchase(customer, code, "replacement", 10).unwrap();
+    scenario.channel.set_blocked(false);
+    wait_for_result(customer, code, "replacement").await;
+    scenario.channel.should_block_after_request.store(true, Ordering::SeqCst);
+    submit_further_order("signed");
+    wait_until(|| scenario.get_takings() == 40).await;
+    submit_purchase(customer, code, "again", 30).unwrap();
+    scenario.channel.set_blocked(false);
+    for (id, expected_reason) in [("signed", None), ("unsigned", Some("superseded")), ("again", Some("already_paid"))] {
+        assert_eq!(wait_for_result(customer, code, id).await.reason.as_deref(), expected_reason, "{id}");
+    }
+    assert_eq!((scenario.get_funds(), scenario.get_takings()), ((60, 0), 40));
+}
+
 #[tokio::test]
 async fn refund_returns_once_and_funds_the_next_purchase() {
     let mut scenario = Scenario::start();
