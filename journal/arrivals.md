@@ -50,3 +50,12 @@ The floor of this design is about 2.2 s, and one lost round trip or a pending ch
 | One blob for state and anchors. The margin for loss now goes to the signatures, which the member has usually overheard. | 0.1 s |
 | Commit to the debit signatures by a hash, and fetch them later | 0.5 s; it changes the snapshot |
 | Turns yield a fifth of their airtime to one stream | 0.5 s, and about 80 ms for the payments of that second |
+
+A trace of `queue` with seed 7101, whose arrivals took 2.4 s at the median and at most 5.1 s, showed these causes of the tail. Only the first is fixed:
+
+- Newcomers refused an [outdated chain from genesis](bugs/bug-1301-stale-chain-from-genesis.md).
+- The member waits 0.5 to 1.3 s for the checkpoint.
+- A small blob has a margin of half a standard deviation of its loss, and often needs a second request.
+- After the install, the member pulls events that its segments also hold, and stalls if a pull is lost.
+
+In a trace of `peak` with more churn, the slowest arrival held a segment that did not decode, and took a second checkpoint. That cause was not found.

@@ -35,11 +35,11 @@ So rosters of up to eight voters are exempt, and `market` is unchanged. **The co
 
 ## Where it stands
 
-| `camp`, seed 7101, before the exemption | Before | After |
-| --- | --- | --- |
-| Arrival: median, p99 | 1.0, 47 s | 1.3, 11.7 s |
-| Catch-up: median, p99 | 6.3, 54 s | 4.6, 30 s |
-| False suspensions | 91 | 36 |
-| Converged within the drain | No | Yes |
+| `camp` | Seed 7101: before | After | Seed 7102: before | After |
+| --- | --- | --- | --- | --- |
+| Arrival: median, p99 | 1.0, 47 s | 1.3, 11.7 s | 1.3, 20.0 s | 1.1, 3.3 s |
+| Catch-up: median, p99 | 6.3, 54 s | 4.6, 30 s | 11.1, 30 s | 5.9, 23 s |
+| False suspensions | 91 | 36 | 60 | 18 |
+| Converged within the drain | No | Yes | Yes | Yes |
 
-It still misses its limit of 5 s for arrivals. The formation of 40 groups at once was not addressed.
+Seed 7101 ran before the exemption, and still misses the limit of 5 s for arrivals. On seed 7102 the latency p99 rose from 0.84 to 1.18 s, and the formation fell from 87 to 54 s.
