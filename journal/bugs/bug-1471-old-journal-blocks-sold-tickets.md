@@ -1,0 +1,9 @@
+# Bug 1471: an old or foreign journal had sold tickets blocked
+
+- **Found by** the failover and payout tester, a model, on real processes.
+- **Sequence.** A cashier sells 110 tickets. The operator runs `issuer block-list --add-unsold` with that batch, and with an old copy of its journal or another cashier's empty one.
+- **Symptom.** It blocked the sold tickets too, and no stall can undo a block. `gate report` listed them as unsold with exit status 0. Only `gate sell` refused the pair,
+  and it sold the last ticket again if the journal lacked just that sale.
+- **Fix.** The batch marks each sale, and all three commands refuse a journal that lacks one.
+- **What remains.** A copy of the batch from before the sales has no marks, so with an old or empty journal it still blocks sold tickets. The guide says to use the cashier's own two files.
+- **Test.** `journal_that_lacks_the_latest_sale_blocks_and_reports_nothing`.
