@@ -133,3 +133,6 @@ within 250 to 290 ms for 80 members at peak, where 270 ms is measured. It was wr
 | Stalls, seeds 0 to 99 | 0 | 5: [bug 1360](bugs/bug-1360-paced-requests-are-never-sent.md) | 13 | 0.5 s |
 | Mixes of 7, seeds 0 to 99 | 0 | 0 | 14: [bug 1361](bugs/bug-1361-mixes-miss-derived-limits.md) | 2.0 s |
 | Stalls of 6 with that fix, seeds 100 to 199 | 0 | 0 | 14 | 0.5 s |
+| Stalls, seeds 1000 to 1299, and the first 505 from 4000 on a later build | 0 | 0 | 147 slow runs | 0.5 s |
+| All families with 5 members, seeds 2000 to 2299 | 0 | 0 | 16 slow runs | 0.7 s |
+| All families with 11 members, the first 123 seeds from 3000 | 0 | 0 | 11 slow runs | Not recorded |
