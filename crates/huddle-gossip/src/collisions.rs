@@ -12,9 +12,11 @@ const MIN_CONTENDED_FRACTION: f64 = 0.002;
 const LONG_TERM_TURN_COUNT: f64 = 4096.0;
 /// With a longer interval at most one turn waits for a full datagram at 1 Mbit/s.
 const MAX_CONTENDED_INTERVAL: Duration = Duration::from_millis(12);
-/// A voter in a fade also repeats needlessly, and every second copy counts. So chance alone often puts three repetitions
-/// into the averaged turns, whereas a queue makes every voter repeat.
-const TOLERATED_NEEDLESS_FRACTION: f64 = 0.15;
+/// A voter in a fade also repeats needlessly.
+const TOLERATED_NEEDLESS_FRACTION: f64 = 0.06;
+/// Where turns regularly collide, chance alone often puts three repetitions into the averaged turns, and each second copy
+/// counts as needless.
+const COLLIDING_NEEDLESS_FRACTION: f64 = 0.15;
 /// A repetition that collides too arrives so late that the votes on its slot split, which delays a block by two periods.
 pub(crate) const REPETITION_COPY_COUNT: usize = 2;
 
@@ -54,8 +56,28 @@ impl Collisions {
 
     /// Returns whether missing acknowledgements currently indicate collisions rather than delay.
     pub fn is_repetition_useful(&self) -> bool {
-        !self.is_saturated
-            && self.needless_fraction
-                < TOLERATED_NEEDLESS_FRACTION + REPETITION_COPY_COUNT as f64 * self.collided_fraction
+        let has_collisions = self.long_term_fraction > MIN_CONTENDED_FRACTION;
+        let tolerance = if has_collisions { COLLIDING_NEEDLESS_FRACTION } else { TOLERATED_NEEDLESS_FRACTION };
+        !self.is_saturated && self.needless_fraction < tolerance + REPETITION_COPY_COUNT as f64 * self.collided_fraction
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn three_needless_repetitions_stop_further_ones_only_on_a_channel_without_collisions() {
+        for has_collisions in [false, true] {
+            let mut collisions = Collisions::default();
+            for turn in 0..4000 {
+                collisions.record_turn();
+                if has_collisions && turn % 100 == 0 {
+                    collisions.record_repetition(false);
+                }
+            }
+            (0..3 * REPETITION_COPY_COUNT).for_each(|_| collisions.record_repetition(true));
+            assert_eq!(collisions.is_repetition_useful(), has_collisions);
+        }
     }
 }
