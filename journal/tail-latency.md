@@ -21,7 +21,11 @@ One run each on seed 31415001, at full length unless noted. "Before" is the scor
 | `noisy` | 4,000 | 2,830 | 2,200 |
 | `weak_members`, unaffected pairs | 2,400 | 1,795 | 1,300 |
 | `failure_at_peak`, unaffected pairs | 1,800 | 1,334; 1,521 before the announcements were spread | 1,200 |
-| `fading`, 100 s on seed 2, with the former pass threshold | 6,100 | 4,915 | 4,500 |
+| `fading` | 6,100 | 4,807 | 4,500 |
+
+**`peak` did not gain.** With 120 s of load and sleeps of 60 s, the build before this work had 1,060, and two builds with it 1,204 and 1,369. Both had one incident:
+a voter's pulls after a pause of 1.4 s met a checkpoint, and needless repetitions lengthened the queue. The higher tolerance for those was then limited to channels with collisions.
+`fading` formed in 70, 45 and 25 s on seeds 31415001, 3 and 4, against 44, 51 and 34 s before.
 
 ## Access points
 
@@ -49,7 +53,7 @@ arrived. The resulting needless repetitions tripped the limiter for a quarter of
 | That, and a repetition after a timeout, for creators in a fade | 412 of 527 | 18 |
 
 The acknowledgement was wrong: a lagging voter cites the previous event, and the creator then never repeats. A citation now only restarts the count of omissions.
-The timeout was dropped. The limiter for a busy channel stays, because `contention` had 24 late events without it and 7 with it. The other now tolerates 15% in place of 6%.
+The timeout was dropped. The limiter for a busy channel stays, because `contention` had 24 late events without it and 7 with it. The other now tolerates 15% in place of 6% where turns regularly collide.
 
 ## Slot order
 
