@@ -54,4 +54,4 @@ Seeds 1430000 to 1432999 then found [bug 1424](bugs/bug-1424-standby-backs-off-o
 - On UDP unicast the code must hold another staff device's address, so it must be printed after they have joined.
 - Order numbers of two counters can coincide. On the command line, every command but `invite`, `stall price`, `stall sales` and `stall reopen` needs `--group` after a failover.
 - A failover stall has its own [ticket cap](../docs/operator-guide.md#2-open-the-stalls).
-- A share does not name the query that it answers. A refresh right after another can get the earlier answer, and so miss a refund of the last few hundred milliseconds.
+- A restored till does not redirect the customers of its own old stall: [bug 1476](bugs/bug-1476-restored-till-does-not-redirect.md).

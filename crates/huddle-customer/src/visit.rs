@@ -23,6 +23,9 @@ use crate::seal::Session;
 
 /// Just exceeds the round trip of a radio with 70 ms of latency. An earlier retry would double the answers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// A share does not name its query. For this long after an answer, a share about the same subject may answer an earlier
+/// query, so a new inquiry ignores it.
+const DUPLICATE_ANSWER_WINDOW: Duration = Duration::from_millis(400);
 /// A request's first carrier may miss it, and the second waits for one more link delay.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// At 20% loss each way and 10% collisions, one exchange in a hundred needs more attempts. Later ones back off.
@@ -145,6 +148,8 @@ pub struct Visit {
     /// While a purchase is unsigned: the earliest time for the next `Hello`, and how many are unanswered.
     hello: Option<(Instant, u32)>,
     inquiries: BTreeMap<Subject, Inquiry>,
+    /// When the [`DUPLICATE_ANSWER_WINDOW`] of each recently answered subject ends.
+    duplicate_deadlines: BTreeMap<Subject, Instant>,
     /// The sources with an applied purchase here, whose grants the stall therefore has.
     known_sources: BTreeSet<PaymentSource>,
     /// The address of each voter that has sent an [`Open`] or a share.
@@ -171,6 +176,7 @@ impl Visit {
             presence: Presence::default(),
             hello: None,
             inquiries: BTreeMap::new(),
+            duplicate_deadlines: BTreeMap::new(),
             known_sources: BTreeSet::new(),
             voter_peers: BTreeMap::new(),
             active_at: Instant::default(),
@@ -348,8 +354,11 @@ impl Visit {
 
     fn handle_share(&mut self, now: Instant, peer: PeerId, share: &ResultShare) {
         self.handle_voter_traffic(peer);
-        let is_answered =
-            |(subject, inquiry): (&Subject, &Inquiry)| inquiry.question.is_answered_by(share).then_some(*subject);
+        self.duplicate_deadlines.retain(|_, deadline| *deadline > now);
+        let is_answered = |(subject, inquiry): (&Subject, &Inquiry)| {
+            (!self.duplicate_deadlines.contains_key(subject) && inquiry.question.is_answered_by(share))
+                .then_some(*subject)
+        };
         let subjects = Vec::from_iter(self.inquiries.iter().filter_map(is_answered));
         let has_stopped = self.inquiries.values().any(|inquiry| inquiry.due_at.is_none());
         if subjects.is_empty() && !has_stopped && !self.presence.is_confirmed_by(now, share) {
@@ -378,7 +387,9 @@ impl Visit {
         if is_verified && !subjects.is_empty() {
             self.answered_at = now;
         }
-        self.finish_inquiries(subjects);
+        self.finish_inquiries(subjects.clone());
+        let finished = subjects.into_iter().filter(|subject| !self.inquiries.contains_key(subject));
+        self.duplicate_deadlines.extend(finished.map(|subject| (subject, now + DUPLICATE_ANSWER_WINDOW)));
     }
 
     fn handle_roster_proof(&mut self, proof: RosterProof) {

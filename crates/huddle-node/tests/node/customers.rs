@@ -29,6 +29,8 @@ struct Channel {
     is_blocked: AtomicBool,
     /// Whether the channel blocks itself once it has delivered a customer's request.
     should_block_after_request: AtomicBool,
+    /// The last datagram of station 0, the till.
+    last_till_datagram: Mutex<Vec<u8>>,
 }
 
 impl Channel {
@@ -37,6 +39,9 @@ impl Channel {
         let (source, properties) =
             (stations.len(), TransportProperties { medium: Medium::Broadcast, max_payload_bytes: 1400 });
         stations.push(Arc::new(HostTransport::new(properties, move |transmit| {
+            if source == 0 {
+                *channel.last_till_datagram.lock() = transmit.payload.to_vec();
+            }
             let is_last = is_customer
                 && transmit.payload.len() >= MIN_REQUEST_BYTES
                 && channel.should_block_after_request.swap(false, Ordering::SeqCst);
@@ -277,6 +282,22 @@ async fn second_attempt_of_a_further_order_is_not_paid() {
         assert_eq!(wait_for_result(customer, code, id).await.reason.as_deref(), expected_reason, "{id}");
     }
     assert_eq!((scenario.get_funds(), scenario.get_takings()), ((60, 0), 40));
+}
+
+/// Bug 1425: the second refresh ended without the refund.
+#[tokio::test]
+async fn refresh_ignores_a_duplicate_of_the_previous_answer() {
+    let scenario = Scenario::start();
+    let position = scenario.complete_purchase("first", 10).await;
+    scenario.refresh_visit().await;
+    let answer = scenario.channel.last_till_datagram.lock().clone();
+    scenario.channel.set_blocked(true);
+    scenario.get_visit().wake().unwrap();
+    let customer_station = scenario.channel.stations.lock()[1].clone();
+    customer_station.deliver_frame(PeerId(0), answer);
+    scenario.refund_sale(position, 4).await;
+    scenario.channel.set_blocked(false);
+    wait_until(|| scenario.get_funds() == (94, 0)).await;
 }
 
 #[tokio::test]
