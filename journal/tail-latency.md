@@ -24,7 +24,7 @@ One run each on seed 31415001, at full length unless noted. "Before" is the scor
 | `fading` | 6,100 | 4,807 | 4,500 |
 
 **`peak` did not gain.** With 120 s of load and sleeps of 60 s, the build before this work had 1,060, and two builds with it 1,204 and 1,369. Both had one incident:
-a voter's pulls after a pause of 1.4 s met a checkpoint, and needless repetitions lengthened the queue. The higher tolerance for those was then limited to channels with collisions.
+a voter's pulls after a pause of 1.4 s met a checkpoint, and needless repetitions lengthened the queue. The higher tolerance for those was then limited to channels with collisions, which took 1,369 to 1,098.
 `fading` formed in 70, 45 and 25 s on seeds 31415001, 3 and 4, against 44, 51 and 34 s before.
 
 ## Access points
