@@ -21,8 +21,10 @@ and customers moved to another device with a backup or only the key. Each run en
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `fa9935a7`, release | 10 | 2,326 | 715 | 1,645 | 286 | 8 | 321 | None, with the check for bug 1474 off |
 | Development build with the fix of 1474 | 7 | 1,694 | 542 | 1,346 | 192 | 6 | 274 | None |
+| The same, with running devices cut off in one or both directions | 6 | 1,620 | 500 | 1,395 | 159 | 5 | 255 | None |
+| The same, on UDP unicast for 80 s, with statements saved by staff | 3 | 610 | 203 | 458 | 68 | 2 | 100 | None |
 
-The payout equalled the logs to the minor unit in all 17. In one, the sole till was restored, so four purchases stayed held and its stall was `NOT CLOSED`, as documented.
+The payout equalled the logs to the minor unit in all 26. In one, the sole till was restored, so value of four customers stayed held and its stall was `NOT CLOSED`, as documented.
 Five earlier runs of 60 s found bug 1474. The checker reported each of 8 changes to a passing record: a duplicated and a dropped sale, a lapsed answer for a sale, an unrequested refund,
 a payout that differs by 1, an overdraft, an exceeded cap, and an automatic refund of a timely sale.
 
@@ -40,6 +42,10 @@ Two runs had 20 outages of 2 or 3 voters, of 2 to 14 s, with 160 purchases from 
 
 No purchase that was sent after the start of an outage of 9 s or more was paid. Of the late sales, 4 had an automatic refund. Two were accepted, and exactly the other two were refunded after five minutes.
 Five unmarked sales were first read at a seller that had been stopped, after the deadline. Their customers had the receipt before the outage ended.
+
+Two more runs cut the links of running voters instead, in one or both directions. Of 160 purchases, 87 were paid unmarked, 38 were late and 35 lapsed. All 38 had an automatic refund: 11 were accepted,
+and exactly the other 27 were refunded. **Four purchases that were sent 0.2 to 0.5 s into a one-way outage were paid after it,** as late sales. The script reported them, but no document excludes that.
+In two, the cut voters still received, so they could sign timely events that were ordered later. In the other two, by a customer with a ledger, they still sent. `settle` matched the log in all four runs.
 
 ## Directed runs
 
@@ -66,4 +72,4 @@ The scripts of 1470 to 1475 pass with the fixes.
 - `gate sell` still sells a ticket that `--add-unsold` has blocked.
 - A payout names an overpaid ticket as `OVERPAID ""`.
 
-Not tried: partitions between living staff devices, unicast, the wallet page, and currencies other than euros.
+Not tried: a customer that hears two staff devices which do not hear each other, the wallet page, and currencies other than euros.
