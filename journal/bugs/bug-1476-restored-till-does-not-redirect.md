@@ -5,4 +5,4 @@
 - **Symptom.** Purchases with the old code stay `waiting`, for new and earlier customers, in 3 of 3 runs. The guide said that the old code works while the reopening device is in range.
   It does if a standby reopens the stall, or is in range. Nothing is signed or lost.
 - **Workaround.** Print the new stall's code.
-- **Status.** Open, with no test.
+- **Status.** The guide now says so. The behavior is unchanged, and has no test.
