@@ -3,7 +3,6 @@
 use huddle_device_sim::{Report, run_seed, sum_counts};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-/// About one seed in 60 reaches `draw_overlap`.
 const SEED_COUNT: u64 = 128;
 
 /// The seeds must reach each of these, or else they show little.

@@ -2,6 +2,7 @@
 
 use huddle_engine::{Phase, Request, ScannedCode, Status, SubmissionId, SubmissionState};
 use huddle_node::{Group, PurchaseOptions};
+use huddle_types::PublicKey;
 use rand::RngExt;
 
 use super::{membership, stalls, tickets};
@@ -24,6 +25,18 @@ pub fn buy(world: &mut World) -> Option<()> {
         reference,
         ticket,
         timeout_s,
+    })
+}
+
+/// Each of `users` starts a purchase with `ticket` at the same stall, before any of them has a result.
+pub fn buy_concurrently(world: &mut World, users: [UserId; 2], ticket: PublicKey) -> Option<()> {
+    let vendor = world.choose(0..world.vendors.len())?;
+    let group = stalls::choose_stall(world, vendor)?;
+    let payee = world.groups[group].stall_code.as_ref()?.genesis.founder;
+    users.into_iter().try_for_each(|user| {
+        let (amount, ticket) = (world.rng.random_range(1..500), Some(ticket));
+        let build_request = |reference| Request::Purchase { payee, amount, reference, ticket, timeout_s: None };
+        send_new_submission(world, user, group, build_request)
     })
 }
 

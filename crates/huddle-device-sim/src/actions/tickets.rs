@@ -4,6 +4,7 @@ use huddle_node::Node;
 use huddle_types::{BearerTicket, KeySeed};
 use rand::RngExt;
 
+use super::payments;
 use crate::setup::get_currency;
 use crate::world::{UserId, World};
 
@@ -12,17 +13,20 @@ pub fn add_ticket(world: &mut World) -> Option<()> {
     issue_ticket(world, user)
 }
 
-/// Two customers without a ledger add the same new ticket, and are then the only users who cheat.
+/// Two customers without a ledger add the same new ticket, and are then the only users who cheat. Both first spend it at
+/// one stall concurrently, so that their draws overlap.
 pub fn clone_ticket(world: &mut World) -> Option<()> {
     let (user, _) = world.choose_user(|world, user| world.users[user].is_light)?;
     let accomplice = world
         .choose(Vec::from_iter((0..world.users.len()).filter(|&each| each != user && world.users[each].is_light)))?;
     issue_ticket(world, user);
     let (bearer, _) = world.users[user].tickets.last().expect("a ticket was just issued").clone();
-    world.history.cloned_tickets.insert(bearer.ticket.key);
+    let ticket = bearer.ticket.key;
+    world.history.cloned_tickets.insert(ticket);
     let device = world.users[accomplice].device;
     world.users[accomplice].tickets.push((bearer, device));
-    ensure_ticket(world, accomplice)
+    ensure_ticket(world, accomplice)?;
+    payments::buy_concurrently(world, [user, accomplice], ticket)
 }
 
 pub fn issue_ticket(world: &mut World, user: UserId) -> Option<()> {
