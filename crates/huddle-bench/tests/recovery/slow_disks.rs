@@ -25,6 +25,16 @@ impl TestGroup {
     }
 }
 
+/// Bug 1330: equal commit durations make the turns arrive in bursts, so a link defers its own turns as for an access point.
+#[test]
+fn consecutive_commits_do_not_starve_a_turn_that_waits_for_its_grant() {
+    for seed in 1..=10 {
+        let mut group = TestGroup::form_with_slow_disks(10, 150.0, seed, 400);
+        group.run_for(20.0);
+        assert_eq!(group.assert_convergence().findings.false_suspension_count, 0, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_payer_keeps_up_with_many_submissions_per_sync() {
     let mut group = TestGroup::form_with_slow_disks(10, 150.0, 1, 400);

@@ -23,7 +23,7 @@ use huddle_catchup::wire::{Request, Subject, SyncState};
 use huddle_consensus::Consensus;
 use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
-use huddle_link::{Link, LinkEvent, Recipient, Sender};
+use huddle_link::{Link, LinkEvent, Recipient, Sender, TrafficClass};
 use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
 use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
@@ -361,9 +361,14 @@ impl Engine {
             return Ok(());
         }
         let takes_turns = self.creator.get_voter().is_some() && self.is_radio_on();
-        let deadline =
-            self.commits.find_sharing_deadline(self.now, |time| takes_turns && self.gossip.is_turn_due(time));
+        // No frame leaves during a commit, so consecutive commits could otherwise block every grant of the last turn.
+        let grant_time = (self.gossip.has_unsent_turn() && self.is_gossip_running())
+            .then(|| self.link.get_grant_time(TrafficClass::Turn).max(self.now));
+        let deadline = self.commits.find_sharing_deadline(self.now, |time| {
+            takes_turns && (self.gossip.is_turn_due(time) || grant_time.is_some_and(|grant_time| grant_time < time))
+        });
         if deadline.is_some() && !self.check_timer(deadline) {
+            self.set_deadline(grant_time);
             return Ok(());
         }
         self.start_sync()?;
@@ -549,10 +554,14 @@ impl Engine {
         }
     }
 
-    fn send_gossip_frames(&mut self) {
+    fn is_gossip_running(&self) -> bool {
         // A renewal that needs a leaver's key also needs it to exchange the events of the cut.
         let is_finished = self.handover.is_gossip_stopped(self.now) && !self.has_lost_voter_id();
-        if is_finished || self.dormancy.is_dormant() {
+        !is_finished && !self.dormancy.is_dormant()
+    }
+
+    fn send_gossip_frames(&mut self) {
+        if !self.is_gossip_running() {
             return;
         }
         let has_audience = !self.node().holds_only_copy() || self.link.count_members() > 1;

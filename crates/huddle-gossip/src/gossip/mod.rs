@@ -349,6 +349,11 @@ impl Gossip {
         self.puller.is_behind_peer = true;
     }
 
+    /// Returns whether frames of the last turn still wait for their grant.
+    pub fn has_unsent_turn(&self) -> bool {
+        !self.turn_frames.is_empty()
+    }
+
     /// Returns whether this node should create an event now.
     pub fn is_turn_due(&self, now: Instant) -> bool {
         self.is_active
