@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
+use huddle_bench::history::Payment;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
 use huddle_engine::{Phase, Request, SubmissionState};
@@ -24,6 +25,21 @@ impl TestGroup {
         self.wait_until(30.0, |group| group.get_status(node).is_current);
         let length = self.get_status(node).log_head.length;
         assert!(length >= expected_length, "node {node} is current with {length} of {expected_length} entries");
+    }
+
+    /// Pauses `node` for `duration_s` while `payer` pays, and checks its freshness just before it resumes. Returns whether
+    /// the payment was applied during the pause.
+    #[track_caller]
+    fn assert_pause_is_noticed(&mut self, node: u32, duration_s: f64, payer: u32) -> bool {
+        let end = self.0.get_time() + Duration::from_secs_f64(duration_s);
+        self.start_fault(FaultKind::Pause, duration_s + 0.1, [node]);
+        let id = self.0.groups_mut()[0].submit_transfer(Payment { payer: NodeId(payer), payee: NodeId(0), amount: 1 });
+        self.run_for(0.05);
+        assert!(self.0.groups()[0].analysis().is_pending(id));
+        self.run_for((end - self.0.get_time()).as_secs_f64());
+        let is_applied = !self.0.groups()[0].analysis().is_pending(id);
+        self.assert_first_current_length(node, self.get_status(payer).log_head.length);
+        is_applied
     }
 
     fn dissolve_group(&mut self) {
@@ -51,13 +67,15 @@ fn idle_voters_and_customers_notice_every_pause_of_over_three_seconds() {
     for seed in 1..=8 {
         let mut group = TestGroup::form_stall(4, 2, 0.0, seed);
         for (node, duration_s) in [(5, 20.0), (3, 3.2), (5, 3.2), (3, 4.5)] {
-            group.run_for(6.0 + seed as f64 / 8.0);
-            let end = group.0.get_time() + Duration::from_secs_f64(duration_s);
-            group.start_fault(FaultKind::Pause, duration_s + 0.1, [node]);
-            let length = group.extend_log(4);
-            group.run_for((end - group.0.get_time()).as_secs_f64());
-            group.assert_first_current_length(node, length);
+            // A payment can outlast a short pause, and the node has then missed no entry.
+            let has_missed_entry = (0..3).any(|_| {
+                group.run_for(6.0 + seed as f64 / 8.0);
+                group.assert_pause_is_noticed(node, duration_s, 4)
+            });
+            assert!(has_missed_entry, "seed {seed}: no payment was applied in 3 pauses of {duration_s} s");
         }
+        let latency_ms = group.assert_convergence().findings.latency_ms;
+        assert!(latency_ms.max <= 5000.0, "seed {seed}: {latency_ms:?}");
     }
 }
 
