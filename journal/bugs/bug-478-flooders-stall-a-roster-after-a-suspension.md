@@ -17,8 +17,8 @@ and the test keeps its added check of the fault bound.
 
 **What remains.** Before the fix, 40 honest members had a false suspension on 1 of 28 seeds at 500 kbit/s, and on 8 of 28 at 250 kbit/s. Six of those eight were run
 again, and still have one. In the one that was traced, seed 19, no majority reported anyone: the founder lost its vote just after a formation that filled the channel.
-At 250 kbit/s, release 0.5.0 has a false suspension on 7 of seeds 1 to 20. `5d40f260` has none on those, so `no_present_voter_of_forty_is_suspended_at_250_kbit_per_s` passes,
-and one on seeds 21 to 48 (seed 43). Which change lowered the rate was not isolated.
+At 250 kbit/s, release 0.5.0 has a false suspension on 7 of seeds 1 to 20. `5d40f260` has none on those, and one on seeds 21 to 48 (seed 43).
+Which change lowered the rate was not isolated. The rest is [bug 1331](bug-1331-false-suspension-among-forty.md).
 
 **Failed attempt.** One voter appeared to cite a long uncited chain of a flooder, which all others then pulled from it. A limit on such citations left
 seed 3 stalled, and five other seeds unchanged.
