@@ -101,8 +101,12 @@ impl Node {
     /// other members. A join that has fetched no ledger continues with the latest `invite`.
     pub fn join_group(&self, invite: &Invite, name: &str) -> Result<Group> {
         let config = self.device.context.create_engine_config();
+        let vendor_seed = invite.secret.as_ref().and_then(|secret| secret.vendor_seed);
         let start_engine = |config, store, now| {
-            Engine::join_with_admission(config, store, invite, name, self.create_admission(invite)?, now)
+            let mut engine =
+                Engine::join_with_admission(config, store, invite, name, self.create_admission(invite)?, now)?;
+            // A crash must not leave a staff device without the seed.
+            vendor_seed.map_or(Ok(()), |seed| engine.save_vendor_seed(now, seed)).map(|()| engine)
         };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
         self.replace_invite(&group, invite)?;
@@ -115,7 +119,7 @@ impl Node {
         {
             group.update(|engine, now| engine.rejoin(now, name, admission))?;
         }
-        if let Some(seed) = invite.secret.as_ref().and_then(|secret| secret.vendor_seed) {
+        if let Some(seed) = vendor_seed {
             group.update(|engine, now| engine.save_vendor_seed(now, seed))?;
             self.record_staff_join(&group, &invite.genesis);
         }
