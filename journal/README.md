@@ -43,6 +43,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Lowering a node's CPU time and writes](node-cost.md)
 - [What a node costs, and how it receives](phone-cost.md)
 - [Group commit](group-commit.md)
+- [The slowest payments on real radios](tail-latency.md)
+- [Catch-up on a channel of many groups](crowded-catch-up.md)
 
 ## Customers and stalls
 
@@ -55,6 +57,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Draws that no entry holds](unknown-draws.md)
 - [Vendor identity](vendor-identity.md)
 - [Known stalls](known-stalls.md)
+- [Forty stalls of four tills on one channel](small-stalls.md)
+- [Till failover](till-failover.md)
 
 ## Payments and settlement
 
@@ -70,6 +74,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Order files: control totals instead of detecting subtotals](order-files.md)
 - [A parties-only receipt showed an archived party's whole account](archived-identities.md)
 - [Revival in parts](revival-in-parts.md)
+- [Nightly payouts and gate sales](payouts.md)
+- [The collector and the block list](collector.md)
 
 ## Storage and recovery
 
@@ -90,6 +96,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Mobile bindings](mobile-bindings.md)
 - [Reading QR codes](qr-decoder.md)
 - [What the code assumes of its dependencies](dependencies.md)
+- [Engine components](engine-components.md)
 
 ## Testing
 
@@ -104,3 +111,6 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Review of the changed tests, and of the arguments that no fix exists](review-of-changed-tests.md)
 - [Review of the tests that version 5 changed](review-of-version-5-tests.md)
 - [Review of the tests that customers without a ledger changed](review-of-customer-tests.md)
+- [Check of the wallet, and of payments with a join or a wake](check-of-wallet-joins-and-wakes.md)
+- [Check of till failover, payouts and quorum loss](check-of-failover-and-payouts.md)
+- [Review of the tests that payouts, failover and the radio work changed](review-of-operator-and-radio-tests.md)

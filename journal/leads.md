@@ -5,32 +5,26 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Loss or a wrong answer
 
 - Two orders of one amount without a price code count as one on the wallet's purchase card, with codes whose customers join (241).
-- Former staff can export a closed stall late, with a list that omits later stalls.
-- A stall that is opened after a `reissue`, on a device without the block, accepts the lost ticket.
 - A confirmation of a copy stays valid if its sender loses its store and does not answer the recheck. The quota does not recheck (1062).
-- An archive of format 2 is never `unsynced`, so after a move with a backup that lacks an id, `buy --id` may pay it again at the vendor's new stall.
-- A staff device that is killed within about 250 ms of showing a timely sale, and restarts after the deadline, marks it as late. It refunds nothing. A crash just before the display leaves the same files.
-- A device with only the key that repeats an id under the stall's other kind of code may pay twice (the rest of 1180).
-- A second device with only the key gets a purchase's result but not its later refund. A moved backup that repeats an id paid from a top-up may get `ticket_exhausted`. Both were seen before the fixes of 1210 and 1212.
-- `never_ordered` at a dissolved stall once read `ticket_visit_limit` until the device heard an `Open`.
 - A member of only a revived kitty sees its debts as final, although the continuation declined or withdrew a share.
 - If a restored store signs other entries with the same nonces, its neighbors' provisional views keep the first ones until the ledger decides.
-- A customer that voided a `dissolve`, became a host and lost both of its stores could end the group by repeating that id (the rest of 1140).
-- A share's salt is predictable at an idle stall, so about 2^52 hashes charge one purchase back. Whoever knows a ticket's public key can ask a stall what it has drawn.
-- A device that is expelled for a fork before it hears of conflicting certificates shows `expelled`, not `halted`.
+- A share does not name its query, so a duplicate that is over 400 ms late can hide a refund until the next refresh (the rest of 1425).
+- A standby that missed a block list accepts those tickets at its failover stall. One that was paused while the till closed the stall opens a failover stall, and sells. `gate sell` sells a ticket that `--add-unsold` has blocked.
 
 ## Hangs and refusals
 
-- `camp` has had over 100 false suspensions in a run at 32% airtime. Nobody has traced them.
+- `camp` has 18 to 36 false suspensions while its 40 groups form at once, and when all sleepers wake (perhaps 1500).
+- In 2 of 6 shortened runs of `dishonest`, the group collapsed for 20 s when the double-spenders started, with a p99 of 80 s.
+- A newcomer in `queue` and `peak` stalls after it installs its checkpoint. In `peak` a held segment did not decode, and a second checkpoint followed.
+- Syncs of 200 ms double a quiet group's events. UDP multicast has no filter for other groups' frames, as the emulator has.
+- A purchase that exceeds the customer's funds waits for a silent till instead of being refused. A payout names an overpaid ticket as `OVERPAID ""`.
 - A customer that returns to an idle stall after its deadline stays `unanswered` until a wake, a scan or a restart. If a closed stall lacks its quorum, a missing result or refund waits for settlement.
-- A code's failover stalls are ignored, and `delete` of a visited stall only hides it. The wallet's home screen and a node's start read every visited stall.
-- A vendor that has only archives stays `STALE` under `settle --ended-at`. A statement that is saved just before its device learns of the dissolution gives exit status 3.
+- `delete` of a visited stall only hides it. The wallet's home screen and a node's start read every visited stall.
 - 500,000 sales with long memos exceed the 256 MiB of a proof file. A restart loses a partial fetch of the sales index. A closed stall's staff send a beacon every 4 to 8 s for good.
 - A member that has left must join again to decline a share.
 - A group that is suddenly short of CPU nearly stalls for about 10 s. Behind an access point, a probe train may overflow its buffer.
 - Since the fix of 1160, a voter whose clock was set back is realigned later. The delay is not measured in large groups.
 - Device simulation seed 7002731 at `1ad6ec1f` waited 180 s for lost history, perhaps as in 433. The oracle now exempts such waits.
-- A former member's rejoin with a used invite returns to `left` with no reason in the status.
 - If every voter has lost its store and a joiner's invite pins a later checkpoint, the restored voter shows `renewal_needs_all_voters` for good.
 - Wrong repair symbols under forged addresses may make every peer a suspect, as invalid events did (950).
 - Seeds that their tests do not run miss the limits of 960 (seed 12: 2.2 s) and 961 (seed 11: 30.5 s).
@@ -39,7 +33,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - `delete` of a dissolved stall does not wait for customers that still fetch their history.
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
 - 4,096 payments under a customer's own price references expire the codes on display. A new code works.
-- `settle` hashes each ticket that has a leftover against each stall that has a block. That is not measured at 60,000 tickets and 2,000 stalls.
 - A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
 - One load run stopped with `too_few_intact_voters` after 2 of 5 stores were wiped. A pending change to four voters may explain it.
 - An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
@@ -62,8 +55,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
-- `audit/stall.py` and the benchmark's recovery tests of stalls run only customers with a ledger. The campaign draws no stalls. The device simulation has no top-ups, blocked tickets or channel faults.
-- Nobody but their authors has reviewed the fixes of 317, 972, 1160, 1180 and 1181, or the rework of the test of 229. The test of 1215 pins a seed, and needs a directed form.
+- `audit/stall.py` runs only customers with a ledger. The device simulation has no top-ups, collector or channel faults, and never sets `is_new_id`, as the wallet does.
+- Bug 1426 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1425 and 1470 to 1475 never ran against the unfixed code. No Kotlin test calls `exportStatement`, `blockTicket` or `storeBlockList`.
+- [The review](review-of-operator-and-radio-tests.md) lists three exemptions of oracles that are wider than needed.
 - A browser test timed out once at a load average near 100, probably because `wake` had given up before the refund arrived (604).
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
