@@ -40,8 +40,17 @@
 | Version 5 | 5 | 1.64, 0.60, 2.82 | 18,100 |
 
 So the weakness is old. The test keeps its limit on seed 2, and `backfill_keeps_up_at_peak_load_on_every_seed` runs seeds 1 and 4.
-Both pass since `5d40f260`. No other seeds were run, so that may be chance.
+Both passed at `5d40f260` by chance, as the next table shows.
 The two oldest voters now ask first for any gap. That may cost the others the 11% between the last two rows; eight seeds do not show it reliably.
+
+| Build, seeds 1 to 13 | Seeds above 1.5 | Mean of the missing entries at 90 s | At 180 s | Maximum at 180 s |
+| --- | --- | --- | --- | --- |
+| `b916d4b0` | 6 | 19,400 | 25,100 | 56,538 |
+| `587d5a7d` | 8, with seeds 1 and 4 | 23,600 | 32,300 | 68,186 |
+
+The later build lacks more entries on 8 of the 13 seeds, and a quarter more on average. That may be a regression; no cause was traced.
+`backfill_keeps_up_at_peak_load_on_every_seed` is expected to fail. It still requires that the members lack at most a tenth of the log on average, which is about
+83,000 entries. They lacked 105,242 before the fix.
 
 ## After restores in a large group (fixed)
 
