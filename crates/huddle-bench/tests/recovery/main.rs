@@ -6,6 +6,7 @@ mod bridges;
 mod campaign;
 mod catch_up;
 mod chain_flood;
+mod congestion;
 mod convergence;
 mod crowded_stalls;
 mod customers;
