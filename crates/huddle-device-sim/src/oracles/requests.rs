@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use huddle_customer::StallSecret;
-use huddle_customer::frame::{Frame, Part};
+use huddle_customer::frame::{Frame, Part, SessionName};
 use huddle_link::{CustomerInput, CustomerLink};
 use huddle_types::{GroupId, PaymentSource, PeerId, PublicKey, PurchaseId, SaleId, SaleTerms, codec};
 
@@ -14,11 +14,20 @@ use crate::world::{DeviceId, World};
 
 const ORACLE: &str = "requests";
 
+struct SealedQuery {
+    device: DeviceId,
+    group_id: GroupId,
+    session: SessionName,
+    ciphertext: Vec<u8>,
+}
+
 /// What the customers' frames have held.
 #[derive(Default)]
 pub struct SentRequests {
     links: BTreeMap<GroupId, CustomerLink>,
     secrets: BTreeMap<GroupId, StallSecret>,
+    /// The queries to stalls whose key is unknown so far. An abridged query needs an earlier one of its session.
+    deferred_queries: Vec<SealedQuery>,
     by_purchase: BTreeMap<(DeviceId, PurchaseId), SaleId>,
     sale_ids: BTreeSet<SaleId>,
     ranges_by_ticket: BTreeMap<PublicKey, Vec<(DeviceId, Range<u64>)>>,
@@ -29,18 +38,26 @@ pub struct SentRequests {
 /// Checks the frames that customers have sent since the previous call.
 pub fn check_sent_frames(world: &mut World) {
     let frames = std::mem::take(&mut world.scheduler.lock_state().customer_frames);
+    let mut queries = std::mem::take(&mut world.history.sent_requests.deferred_queries);
     for (device, group_id, datagram) in frames {
         *world.history.sent_requests.frame_counts.entry(device).or_default() += 1;
-        for part in read_parts(world, device, group_id, &datagram).unwrap_or_default() {
+        queries.extend(reassemble_query(world, device, group_id, &datagram));
+    }
+    for query in queries {
+        let Some(parts) = read_parts(world, &query) else {
+            world.history.sent_requests.deferred_queries.push(query);
+            continue;
+        };
+        for part in parts {
             if let Part::Request { request, .. } = part {
-                check_terms(world, device, &group_id, &request.terms);
+                check_terms(world, query.device, &query.group_id, &request.terms);
             }
         }
     }
 }
 
 /// Returns `None` for a fragment that completes no frame.
-fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: &[u8]) -> Option<Vec<Part>> {
+fn reassemble_query(world: &mut World, device: DeviceId, group_id: GroupId, datagram: &[u8]) -> Option<SealedQuery> {
     let create_link = || CustomerLink::new(&group_id, 1400, 0).expect("the payload limit is valid");
     let link = world.history.sent_requests.links.entry(group_id).or_insert_with(create_link);
     let input = link.handle_datagram(world.scheduler.get_time(), PeerId(device as u64), datagram);
@@ -48,12 +65,15 @@ fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: 
     let Ok(Frame::Query { session, ciphertext }) = codec::decode(&frame) else {
         panic!("device{device} has sent a customer's frame that is not a query");
     };
-    let invite = world.groups.iter().find(|group| group.id == group_id).and_then(|group| group.stall_code.as_ref());
-    // A failover stall can go down before it is first observed.
-    let group_key = invite?.group_key;
+    Some(SealedQuery { device, group_id, session, ciphertext })
+}
+
+/// Returns `None` while the stall's key is unknown. A failover stall can go down before it is first observed.
+fn read_parts(world: &mut World, query: &SealedQuery) -> Option<Vec<Part>> {
+    let group_key = world.groups.iter().find(|group| group.id == query.group_id)?.stall_code.as_ref()?.group_key;
     let create_secret = || StallSecret::from_group_key(&group_key);
-    let secret = world.history.sent_requests.secrets.entry(group_id).or_insert_with(create_secret);
-    Some(secret.unseal_query(session, &ciphertext).expect("the stall's key opens the query").1.parts)
+    let secret = world.history.sent_requests.secrets.entry(query.group_id).or_insert_with(create_secret);
+    Some(secret.unseal_query(query.session, &query.ciphertext).expect("the stall's key opens the query").1.parts)
 }
 
 fn check_terms(world: &mut World, device: DeviceId, group_id: &GroupId, terms: &SaleTerms) {
