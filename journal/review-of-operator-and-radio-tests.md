@@ -1,16 +1,17 @@
 # Review of the tests that payouts, failover and the radio work changed
 
 By the test reviewer, a model that wrote none of this code. It read each change to an existing test, oracle, checker, expected failure, seeded bug and benchmark workload
-from b916d4b0 through 587d5a7d. Verdicts come from reading unless a row names a run. Nothing was built, and no mutation was run.
+from b916d4b0 through e83b29a3. Verdicts come from reading unless a row names a run. Nothing was built, and no mutation was run.
 
 ## Weaker
 
 | Change | Verdict |
 | --- | --- |
 | `no_present_voter_of_forty_is_suspended_at_250_kbit_per_s` is an expected failure (bug 1331). | **It allowed no suspension in 20 seeds, and now requires one or two.** Justified by its author's counts: 3 of 100 seeds now, 2 before. At that rate about half of all redraws give none, and fail the mark. |
+| `backfill_keeps_up_at_peak_load_on_every_seed` is an expected failure (bug 120). | **It passed at b916d4b0, and a regression is not excluded.** Its author counts 8 of 13 seeds above the limit against 6, and 29% more missing entries on average. That is too few seeds to decide. The remaining bound was chosen after the measurement, about a fifth above its maximum. Seed 2 keeps the former limit. |
 | The receipts oracle accepts a result without a receipt if two devices sent the id. | Justified for a device that only learned the other's result (bug 1214). **It is wider than needed:** it also exempts the device whose request was paid. `executions` still compares the result with the log. |
-| The requests oracle skips the frames for a stall without a known code. | Justified for a failover stall that was never observed. It is not limited to those; any other case was a panic before. |
-| The benchmark accepts an early `lapsed` after a step of a customer's clock. | Justified, because the refusal is true and a later execution is still a violation. It is wider than needed: a backward step counts too, and the exemption never ends. No bundled scenario has the case. **The customer's page does not mention the early lapse.** |
+| The requests oracle defers the queries to a stall whose key is unknown. | Justified for a failover stall that is observed late, and stricter than the skipping that it replaced. Queries that are still deferred at the end are neither checked nor counted; they were a panic before. |
+| The benchmark accepts an early `lapsed` after a step of a customer's clock. | Justified, because the refusal is true and a later execution is still a violation. It is wider than needed: a backward step counts too, and the exemption never ends. No bundled scenario has the case. |
 | The site checker requires exit status 0 only if each founder and standby exported. | It follows the new rule of `settle`. But a till whose export fails now disables that check for the whole site, with no violation, also in a run without faults. Read the exit status in the report. |
 | `attribute_files_of_macos_…` passes `--accept-stale`. | Its subject is still checked. The stricter `reissue` has its own test. |
 
@@ -38,7 +39,10 @@ from b916d4b0 through 587d5a7d. Verdicts come from reading unless a row names a 
 | `--challenge` replaces `--ended-at`, and more staff hand in statements. | As strict. The amounts are unchanged, and `reissue` refuses more. |
 | The browser's payment to a lost till | Outdated by failover. Its former subject is in `failover.test.js`. |
 | `carry_sale`, the reference's passing threshold, `SourceClosed` | They follow the new rules. `sale_witnesses.rs` tests descent, which `carry_sale` bypasses. |
+| New expected failures of bugs 433, 490, 1361, 1500 and 1510 | They replace no passing test. Those of 433 and 1510 pin a random seed and accept any violation of their oracle, so a redraw fails them without a fix. |
 | Seeded bugs | All 26 patterns match exactly once. `send_before_sync` now needs two edits. The script was not run, and the new `failover` oracle has no seeded bug. |
+
+The fix of bug 1426 has no directed test.
 
 ## Safety
 
