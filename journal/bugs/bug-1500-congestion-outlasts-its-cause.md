@@ -25,7 +25,7 @@ So there are two effects: a slow recovery on every seed, and a congestion collap
 
 **The slow recovery.** The next two figures come from runs whose outage follows the formation at once, and in which each returner pays once.
 
-- In a trace of seed 2, each group gained at most two blocks in the first 50 s. The median period rose from 0.3 to over 4 s, and the turns' share fell to 0.047.
+- In a trace of seed 2, five groups gained at most one block each from 10 to 50 s after the outage began, and the sixth finished none before 40 s. The median period rose from 0.3 to over 4 s, and the turns' share fell to 0.047.
 - The roster change that suspends the absent voters applied 41 to 101 s **after their return**. In four runs, 52 of the 54 suspended voters were those, and 2 had never been absent.
   Their `Resume` entries then need further epochs. So most false suspensions here are correct reports that are ordered late.
 
