@@ -139,3 +139,39 @@ was not repeated.
 machine destroyed, a power loss and a partition under load? Is the p99 of the undisrupted payments under 3 s? The run needs about
 1,000 GB of memory. Two smaller runs come first: 2,000 nodes on one idle machine of 32 cores give the CPU time per node, and a few
 machines with the same faults check the commands and the size of the results.
+
+The site's bitrate became 6 Mbit/s, the lowest OFDM rate, so these figures do not compare with those above. One channel with a peak group
+(`festival_channel.toml`, 60 s, seed 5) had a simulated p99 of 0.94 s at that rate, and 39 s without convergence at 1 Mbit/s.
+
+| Run | Machines | CPU per node | Result |
+| --- | --- | --- | --- |
+| 2,082 nodes (b87f4581) | 1 × 32 cores | 1.05% | Overloaded: 75% busy, 150 MB/s written, p50 40 s. With the data in memory too. All 67 groups closed. |
+| 3,076 nodes with the emulator's filter (d4e21d7c), and the three faults | 12 × 8 | Up to 1.8% | Overloaded, with up to 50% lost to the hosts. All 100 groups closed. |
+| 6,065 nodes with the CPU budget (32101c1a) | 26 × 8 | 0.9 to 1.5% on quiet channels | p50 2.2 s, p99 155 s; 197 of 200 groups closed in 10 s of overtime. The peak group's machines were not short of CPU. |
+| That run's peak group alone | 1 × 32 | 4.2% | p50 0.63 s, p99 1.2 s |
+| Its whole channel, twice; the second with a fifth of the kitties' load | 1 × 32, not overloaded | 1.3%, 1.8% | p99 3.4 s, and 18 s |
+| 60,671 nodes (c9b42b31), seed 7304 | 256 × 8 | 0.85% | [Performance](../docs/performance.md#many-machines) |
+
+No run had a violation. The first guess, a shortage of CPU, explained only the first two rows. The fifth showed that less load can give a worse
+result, and the nodes' counters showed kitties without payments that kept sending: [bug 1500](bugs/bug-1500-congestion-outlasts-its-cause.md).
+The full run therefore had `ramp_s=240` and `quiet_transfers_per_s=0.03`, instead of 120 and 0.1. That did not avoid the bug.
+
+In the full run, the number of kitty members on a channel separates the good channels from the bad:
+
+| Channels | Kitty members | Result |
+| --- | --- | --- |
+| 2 with a peak group | 197, 199 | Its p99 was 1.2 and 1.5 s. |
+| 2 more | 176, 262 | 15 and 53 s |
+| The other 6, one of them disrupted | 337 to 593 | 143 to 441 s |
+| 40 of the 83 undisrupted ones without a peak group | | Every payment took less than 3 s. |
+| 24 of those 83 | 343 to 546 | Some payment took over 60 s. |
+
+Several peak groups ran for 100 to 200 s at a median below 1 s before they degraded, so formation is not the only trigger. The median shard's
+nodes waited for a core a quarter as long as they ran, but 67 of 255 shards exceeded a limit of overload, and their part is not separated.
+
+## 210,000 phones, on paper
+
+Channels are independent, so the site grows by adding them: 350 of 600 phones each. Emulating that at the full run's density takes 7,100 cores.
+Six million payments in 36 opening hours are 46 per second. At ten times that, each of 3,000 tills sells 0.15 per second and each channel
+1.3, against 28 in `food_stalls`, which holds. The stalls therefore fit, and the limit is the kitties on a channel, as above. Only issuing,
+collecting and settling see the whole site; [payouts.md](payouts.md) measures the first and the last. A collector took about 5 s per stall, or 4 hours for 3,000 without the walk.

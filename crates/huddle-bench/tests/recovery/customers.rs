@@ -98,16 +98,24 @@ fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
     group.assert_convergence();
 }
 
-#[test]
-fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
-    let mut slow_seeds = Vec::new();
-    for seed in 1..=3 {
+fn assert_busy_customers_are_fast(seeds: std::ops::RangeInclusive<u64>) {
+    for seed in seeds {
         let mut group = TestGroup::form_stall(4, 16, 100.0, seed);
         group.run_for(20.0);
-        let report = group.assert_convergence();
-        slow_seeds.extend((report.findings.latency_ms.p99 >= 2000.0).then_some(seed));
+        let p99_ms = group.assert_convergence().findings.latency_ms.p99;
+        assert!(p99_ms < 2000.0, "bug 1175: the p99 of seed {seed} is {p99_ms} ms");
     }
-    assert!(slow_seeds.is_empty(), "bug 1175: the p99 is 2000 ms or more on seeds {slow_seeds:?}");
+}
+
+#[test]
+fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
+    assert_busy_customers_are_fast(1..=3);
+}
+
+#[test]
+#[should_panic(expected = "bug 1175")]
+fn four_tills_carry_busy_customers_on_further_seeds() {
+    assert_busy_customers_are_fast(4..=24);
 }
 
 #[test]
