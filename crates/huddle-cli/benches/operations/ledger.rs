@@ -1,37 +1,15 @@
-//! Times each user-facing operation through the CLI and HTTP, on a new group and again on a long log.
-//!
-//! `ENTRY_COUNT=3000000 cargo bench -p huddle-cli`. Every entry of the long log is the measured node's own payment.
+//! A group of four members, when it is new and after `ENTRY_COUNT` payments of the measured node.
 
-#[path = "../tests/common/mod.rs"]
-mod common;
+use std::time::Duration;
 
-use std::time::{Duration, Instant};
-
-use common::{Network, Phone};
 use futures_util::{StreamExt, stream};
 use huddle_engine::{Phase, Request};
-use reqwest::Method;
+
+use crate::common::{Network, Phone};
+use crate::timing::{REPETITION_COUNT, print_header, read_size, time_command, time_operation, time_request};
 
 const DEFAULT_ENTRY_COUNT: u64 = 100_000;
-const REPETITION_COUNT: usize = 9;
 const CONCURRENT_SUBMISSION_COUNT: usize = 8;
-
-/// Prints the median and the maximum duration of `operation`.
-async fn time_operation<T>(name: &str, repetition_count: usize, mut operation: impl AsyncFnMut() -> T) {
-    let mut durations = Vec::new();
-    for _ in 0..repetition_count {
-        let started_at = Instant::now();
-        operation().await;
-        durations.push(started_at.elapsed());
-    }
-    durations.sort();
-    println!("| {name} | {:.1?} | {:.1?} |", durations[repetition_count / 2], durations[repetition_count - 1]);
-}
-
-async fn time_command(phone: &Phone, repetition_count: usize, command: &str) {
-    let arguments: Vec<_> = command.split(' ').collect();
-    time_operation(&format!("huddle {command}"), repetition_count, async || phone.run_text(&arguments).await).await;
-}
 
 async fn time_reads(phone: &Phone) {
     let group = phone.connect_group().await;
@@ -41,11 +19,7 @@ async fn time_reads(phone: &Phone) {
     for path in
         ["", "/balance", "/members", "/submissions", "/entries?order=descending", &page_path, &head_path, "/metrics"]
     {
-        let fetch_body = async || {
-            let response = group.build_request(Method::GET, path).send().await.unwrap();
-            response.error_for_status().unwrap().bytes().await.unwrap()
-        };
-        time_operation(&format!("GET …{path}"), REPETITION_COUNT, fetch_body).await;
+        time_request(&format!("GET …{path}"), || group.build_request(reqwest::Method::GET, path)).await;
     }
     for command in ["status", "balance", "members", "pending", "history", "history --all --limit 1000", "invite --qr"] {
         time_command(phone, REPETITION_COUNT, command).await;
@@ -92,14 +66,13 @@ async fn fill_log(payer: &Phone, payee: &Phone, entry_count: u64) {
     payer.run_text(&["pay", &payee.to_string(), "1"]).await;
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() {
-    let entry_count = std::env::var("ENTRY_COUNT").map_or(DEFAULT_ENTRY_COUNT, |text| text.parse().unwrap());
+pub async fn time_ledger() {
+    let entry_count = read_size("ENTRY_COUNT", DEFAULT_ENTRY_COUNT);
     let network = Network::start().await;
     let [mut ann, ben, _cleo, _dev] = network.form_group(["Ann", "Ben", "Cleo", "Dev"]).await;
     ann.run_text(&["deposit", "1000000"]).await;
     for (entry_count, newcomer_name) in [(0, "Eva"), (entry_count, "Finn")] {
-        println!("\n| After {entry_count} payments | Median | Maximum |\n| --- | --- | --- |");
+        print_header(&format!("After {entry_count} payments"));
         time_operation("Making those payments over HTTP", 1, async || fill_log(&ann, &ben, entry_count).await).await;
         time_reads(&ann).await;
         time_exports(&network, &ann).await;
