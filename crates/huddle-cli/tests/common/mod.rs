@@ -23,13 +23,20 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TIMEOUT, future).await.expect("timed out")
 }
 
-pub async fn wait_until(is_satisfied: impl AsyncFn() -> bool) {
+pub async fn wait_for_value<T>(get_value: impl AsyncFn() -> Option<T>) -> T {
     run_with_timeout(async {
-        while !is_satisfied().await {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+        loop {
+            match get_value().await {
+                Some(value) => break value,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
         }
     })
-    .await;
+    .await
+}
+
+pub async fn wait_until(is_satisfied: impl AsyncFn() -> bool) {
+    wait_for_value(async || is_satisfied().await.then_some(())).await;
 }
 
 /// Builds `huddle ARGUMENTS`, isolated from the caller's `HUDDLE_*` variables.
@@ -179,8 +186,10 @@ impl Phone {
         client.select_group(client.list_groups().await.unwrap().groups[0].group_id)
     }
 
+    /// Polls, because the node's stream has no status for a change of most fields, such as `log_head`.
     pub async fn wait_for_status(&self, predicate: impl Fn(&Status) -> bool) -> Status {
-        run_with_timeout(self.connect_group().await.wait_for_status(predicate)).await.unwrap()
+        let group = self.connect_group().await;
+        wait_for_value(async || Some(group.get_status().await.unwrap()).filter(&predicate)).await
     }
 
     pub async fn wait_for_balance(&self, expected_balance: i64) {
