@@ -25,9 +25,10 @@ install_conda_packages() {
   PATH=$prefix/bin:$PATH
 }
 
-# Runs the Cargo command in $@ with the profile from unoptimized.toml.
+# Runs the Cargo command in $@ with the profile from unoptimized.toml. It yields the cores to the tests on real
+# processes, which would otherwise meet the nodes' timeouts.
 run_cargo_unoptimized() {
-  cargo "$@" --config .ci/unoptimized.toml --profile unoptimized
+  nice -n 19 cargo "$@" --config .ci/unoptimized.toml --profile unoptimized
 }
 
 # Runs the command line $2, and prints its duration. Unless it equals $1, it is the prefix of each line of its output.
