@@ -41,6 +41,11 @@ impl Client {
         fetch_json(self.build_request(Method::GET, "/v1/node")).await
     }
 
+    /// Returns the counters and gauges of the node and its groups, in the Prometheus text format.
+    pub async fn export_metrics(&self) -> Result<String> {
+        Ok(send_request(self.build_request(Method::GET, "/metrics").timeout(REQUEST_TIMEOUT)).await?.text().await?)
+    }
+
     /// Shifts the wall clock that the node writes into its events.
     pub async fn set_clock_offset(&self, offset_ms: i64) -> Result<ClockOffset> {
         fetch_json(self.build_request(Method::PUT, "/v1/node/clock-offset").json(&ClockOffset { offset_ms })).await

@@ -178,6 +178,32 @@ pub struct DropCounts {
     pub malformed: u64,
 }
 
+/// Bytes by [`TrafficClass`], and those of a stall's frames to its customers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each field is named after its class")]
+pub struct ClassBytes {
+    pub turn: u64,
+    pub repair: u64,
+    pub message: u64,
+    pub sync: u64,
+    pub excess: u64,
+    pub backfill: u64,
+    pub customer: u64,
+}
+
+impl ClassBytes {
+    pub(crate) fn add_bytes(&mut self, class: TrafficClass, byte_count: usize) {
+        *match class {
+            TrafficClass::Turn => &mut self.turn,
+            TrafficClass::Repair => &mut self.repair,
+            TrafficClass::Message => &mut self.message,
+            TrafficClass::Sync => &mut self.sync,
+            TrafficClass::Excess => &mut self.excess,
+            TrafficClass::Backfill => &mut self.backfill,
+        } += byte_count as u64;
+    }
+}
+
 /// Cumulative counters of a link.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatistics {
@@ -185,6 +211,8 @@ pub struct LinkStatistics {
     pub sent_count: u64,
     /// Their total length.
     pub sent_bytes: u64,
+    /// The same by purpose.
+    pub sent_class_bytes: ClassBytes,
     /// The part of `sent_bytes` that carried urgent blobs.
     pub sent_urgent_bytes: u64,
     /// Authentic datagrams received.

@@ -20,6 +20,7 @@ pub(crate) struct Counters {
     sent_datagrams: AtomicU64,
     sent_bytes: AtomicU64,
     send_errors: AtomicU64,
+    send_time_us: AtomicU64,
     received_datagrams: AtomicU64,
     received_bytes: AtomicU64,
 }
@@ -35,11 +36,15 @@ impl Counters {
             ("sent_datagrams", &self.sent_datagrams),
             ("sent_bytes", &self.sent_bytes),
             ("send_errors", &self.send_errors),
+            ("send_time_us", &self.send_time_us),
             ("received_datagrams", &self.received_datagrams),
             ("received_bytes", &self.received_bytes),
         ];
-        let counters = counters.map(|(name, counter)| (name.to_owned(), counter.load(Ordering::Relaxed)));
-        Metrics { counters: counters.into(), ..Metrics::default() }
+        let syncs = huddle_store::get_sync_statistics();
+        let counters = counters.map(|(name, counter)| (name, counter.load(Ordering::Relaxed))).into_iter();
+        let counters =
+            counters.chain([("sync_count", syncs.count), ("sync_time_us", syncs.duration.as_micros() as u64)]);
+        Metrics { counters: counters.map(|(name, value)| (name.to_owned(), value)).collect(), ..Metrics::default() }
     }
 }
 
@@ -89,11 +94,13 @@ impl Context {
 
     /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
     pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
-        self.record_transmission(transmit, self.transport.send_frame(group_id, transmit));
+        self.record_transmission(transmit, || self.transport.send_frame(group_id, transmit));
     }
 
-    /// Counts the `result` of sending `transmit`.
-    pub fn record_transmission(&self, transmit: &Transmit, result: std::io::Result<()>) {
+    /// Runs `send`, which sends `transmit`, and counts its result and duration.
+    pub fn record_transmission(&self, transmit: &Transmit, send: impl FnOnce() -> std::io::Result<()>) {
+        let (start, result) = (std::time::Instant::now(), send());
+        self.counters.send_time_us.fetch_add(start.elapsed().as_micros() as u64, Ordering::Relaxed);
         if let Err(error) = result {
             tracing::debug!(%error, "failed to send a datagram");
             self.counters.send_errors.fetch_add(1, Ordering::Relaxed);

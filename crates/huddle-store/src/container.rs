@@ -13,11 +13,12 @@ use redb::{BackendError, StorageBackend};
 use crate::StoreError;
 use crate::error::is_disk_full;
 use crate::layout::{check_read_bounds, read_padded, rewrite_range};
+use crate::sync_meter::measure_sync;
 
 /// A failed sync may have written or dropped any page, so it never counts as a full disk.
 fn sync_backend(disk: &dyn StorageBackend) -> io::Result<()> {
     crate::notify_sync_observer();
-    disk.sync_data().map_err(|error| io::Error::other(error.to_string()))
+    measure_sync(|| disk.sync_data()).map_err(|error| io::Error::other(error.to_string()))
 }
 
 pub(crate) fn sync_disk(disk: &dyn StorageBackend) -> Result<(), StoreError> {

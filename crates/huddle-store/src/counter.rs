@@ -8,6 +8,7 @@ use serde_bytes::Bytes;
 
 use crate::container::sync_disk;
 use crate::layout::read_padded;
+use crate::sync_meter::measure_sync;
 use crate::sync_observer::{has_sync_observer, notify_sync_observer};
 use crate::{Commit, Result, StoreError};
 
@@ -70,7 +71,8 @@ impl Counter {
         let (disk, order, write_count) = (self.disk.clone(), *order, self.write_count + 1);
         let slot = codec::encode(&(compute_checksum(write_count, value), write_count, Bytes::new(value)));
         let write_slot = move |bytes: &[u8]| {
-            let result = disk.write(write_count % 2 * SLOT_BYTES as u64, bytes).and_then(|()| disk.sync_data());
+            let result =
+                disk.write(write_count % 2 * SLOT_BYTES as u64, bytes).and_then(|()| measure_sync(|| disk.sync_data()));
             notify_sync_observer();
             // `DiskFull` would tell the caller that the store's commit did not happen.
             result.map_err(|error| StoreError::Io(format!("cannot write the rollback counter: {error}")))

@@ -36,6 +36,19 @@ pub(crate) struct NodeUsage {
     counters: Counters,
 }
 
+impl NodeUsage {
+    /// Lists the totals by name. `measured_s` is the running time that they cover.
+    pub fn list_totals(&self) -> [(&'static str, f64); 4] {
+        let Counters { user_cpu_s, system_cpu_s, written_bytes, run_queue_s, .. } = self.counters;
+        [
+            ("measured_s", self.measured_s),
+            ("cpu_s", user_cpu_s + system_cpu_s),
+            ("run_queue_s", run_queue_s),
+            ("written_bytes", if written_bytes.is_nan() { 0.0 } else { written_bytes }),
+        ]
+    }
+}
+
 pub(crate) struct UsageMeter {
     pub usage: NodeUsage,
     interval_start: Instant,

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use super::customer::Customer;
 use super::device::Device;
 use super::plan::{GroupKind, GroupPlan};
-use super::result::{CustomerResult, MemberResult};
+use super::result::{Completion, Completions, CustomerResult, MemberResult, SitePhase};
 use super::shard::Shard;
 
 /// A shard is idle once its nodes and emulators have had no traffic but beacons for this long.
@@ -68,6 +68,30 @@ pub(super) async fn audit_members(shard: &Arc<Shard>, devices: &[Device]) -> Vec
         shard.journal.read_history(group, device, |history| history.build_result(group, device, transfer_count, audit))
     });
     results.collect()
+}
+
+/// Returns when the shard's `members` finished each phase, by group.
+pub(super) fn collect_completions(shard: &Shard, members: &[MemberResult]) -> Completions {
+    let (mut completions, load_start_s) = (Completions::new(), shard.plan.scenario.get_load_start_s());
+    for &MemberResult { group, device, ref audit, .. } in members {
+        let (plan, schedule) = (&shard.plan.groups[group], &shard.groups[&group].schedule);
+        let (joined_s, load, dissolved_s) = shard.journal.read_history(group, device, |history| {
+            (history.joined_s, history.compute_load_completion(schedule), history.dissolved_s)
+        });
+        let member = plan.members.iter().find(|member| member.device == device);
+        let initial = member.filter(|member| plan.load_s.start == load_start_s && member.join_s < load_start_s);
+        let last = member.filter(|member| member.leave_s.is_none() && audit.is_some());
+        for (phase, completion) in [
+            (SitePhase::Formation, initial.map(|member| Completion::new(member.join_s, joined_s))),
+            (SitePhase::Load, load),
+            (SitePhase::Closing, last.map(|_| Completion::new(plan.close_s, dissolved_s))),
+        ] {
+            let Some(completion) = completion else { continue };
+            let total = completions.entry(phase).or_default().entry(group).or_insert(completion);
+            *total = total.merge_with(completion);
+        }
+    }
+    completions
 }
 
 /// Returns the final states of the shard's customers that are running.

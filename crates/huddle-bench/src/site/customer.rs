@@ -83,7 +83,7 @@ impl Customer {
             if tokio::time::timeout(SUBMIT_TIMEOUT, retry_call(|| self.node.pay_stall(&payment))).await != Ok(true) {
                 return self.node.get_node_info().await.map(drop).map_err(Into::into);
             }
-            self.record_observation(group, Observation::Accepted(index));
+            self.record_observation(group, Observation::Accepted(index, shard.measure_latency_ms(transfer.time_s)));
         } else if !shard
             .journal
             .read_history(group, self.device, |history| history.list_pending_transfers().any(|each| each == index))
@@ -98,7 +98,7 @@ impl Customer {
         if let Some(position) = view.position {
             let balance_change =
                 if view.state == SubmissionState::Applied { -transfer.amount.cast_signed() } else { 0 };
-            let latency_ms = is_due.then(|| ((shard.read_clock_s() - transfer.time_s) * 1e3) as u32);
+            let latency_ms = is_due.then(|| shard.measure_latency_ms(transfer.time_s));
             let entry = FinalEntry { position, balance_change, transfer: Some(index), latency_ms };
             self.record_observation(group, Observation::Final(entry));
         }

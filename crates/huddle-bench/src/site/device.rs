@@ -16,6 +16,7 @@ use super::journal::Record;
 use super::plan::GroupKind;
 use super::session::Session;
 use super::shard::Shard;
+use super::usage::{CounterMeter, Counters};
 use crate::process::{UsageMeter, get_pid};
 
 const RESTART_DELAY: Duration = Duration::from_secs(2);
@@ -24,6 +25,7 @@ pub(super) struct Device {
     pub index: usize,
     pub process: Option<NodeProcess>,
     pub meter: UsageMeter,
+    counter_meter: CounterMeter,
     shard: Arc<Shard>,
     launch: NodeLaunch,
     /// The clients of `process`. They outlast [`Self::follow_plan`], so that the audit sees every entry.
@@ -36,6 +38,7 @@ impl Device {
             index,
             process: None,
             meter: UsageMeter::new(shard.plan.devices[index].behavior.is_none()),
+            counter_meter: CounterMeter::default(),
             shard,
             launch,
             sessions: JoinSet::new(),
@@ -76,9 +79,16 @@ impl Device {
         Customer::new(self.shard.clone(), self.index, self.process.as_ref()?.client())
     }
 
+    /// Returns what the system and the node itself counted under load.
+    pub fn collect_counters(&self) -> Counters {
+        let totals = self.meter.usage.list_totals().into_iter().chain([("node_count", 1.0)]);
+        totals.map(|(name, value)| (name.to_owned(), value)).chain(self.counter_meter.totals.clone()).collect()
+    }
+
     pub async fn kill_process(&mut self) -> Result<()> {
         self.sessions.shutdown().await;
         let Some(mut process) = self.process.take() else { return Ok(()) };
+        self.counter_meter.end_interval(process.client()).await;
         get_pid(&process).into_iter().for_each(|pid| self.meter.record_stop(pid));
         Ok(process.kill().await?)
     }
@@ -98,7 +108,7 @@ impl Device {
         tokio::task::spawn_blocking(move || prepare_directory(&shard, index, &launch)).await??;
         self.meter.record_start();
         let process = self.process.insert(NodeProcess::spawn(&self.launch).await?);
-        let pid = get_pid(process);
+        let (pid, node) = (get_pid(process), process.client().clone());
         self.sessions = self.create_sessions().into_iter().map(Session::follow_plan).collect();
         if let Some(customer) = self.create_customer() {
             self.sessions.spawn(customer.follow_plan());
@@ -109,12 +119,14 @@ impl Device {
                 shard.sleep_until(shard.plan.scenario.get_load_start_s()).await;
                 self.meter.reset_counters(pid);
             }
+            self.counter_meter.start_interval(&node).await;
             if let Some(pid) = pid.filter(|_| shard.plan.devices[index].behavior.is_some()) {
                 shard.sleep_until(shard.plan.groups[shard.plan.list_memberships(index)[0].group].load_s.start).await;
                 kill_process(pid, Signal::USR1)?;
             }
             shard.sleep_until(shard.plan.scenario.get_load_end_s()).await;
             self.meter.freeze_counters(pid);
+            self.counter_meter.end_interval(&node).await;
             Ok(())
         };
         let follow_sessions = async {

@@ -9,10 +9,24 @@ use serde::{Deserialize, Serialize};
 
 use super::plan::{GroupKind, Plan};
 use super::result::{MemberResult, Sample, compute_sample_stride};
-use super::transfers::Schedule;
+use super::transfers::{Schedule, Transfer};
+use super::usage::WINDOW_S;
 use crate::analysis::Distribution;
 
-const WINDOW_S: f64 = 10.0;
+/// One measured transfer or purchase.
+#[derive(Clone, Copy)]
+pub(super) struct Payment {
+    pub transfer: Transfer,
+    /// The microseconds until the payer's node accepted it, from then until it was final there, and from then until it
+    /// was final at the payee too.
+    pub stages_us: [u64; 3],
+}
+
+impl Payment {
+    pub fn get_latency_us(&self) -> u64 {
+        self.stages_us.iter().sum()
+    }
+}
 
 /// One group's figures.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,37 +57,42 @@ pub(super) struct GroupCheck<'a> {
     index: usize,
     members: &'a [MemberResult],
     statements: Vec<VerifiedStatement>,
-    /// The latency of every transfer, in microseconds. A sample stands for those that it skips.
-    pub latencies_us: Vec<u64>,
+    /// Every transfer. A sample stands for those that it skips.
+    pub payments: Vec<Payment>,
     pub violations: Vec<String>,
 }
 
 impl<'a> GroupCheck<'a> {
     pub fn new(plan: &'a Plan, index: usize, members: &'a [MemberResult]) -> Self {
-        Self { plan, index, members, statements: Vec::new(), latencies_us: Vec::new(), violations: Vec::new() }
+        Self { plan, index, members, statements: Vec::new(), payments: Vec::new(), violations: Vec::new() }
     }
 
-    /// Returns whether the founder and each standby have exported a statement.
-    pub fn has_required_statements(&self) -> bool {
-        let has_exported = |key| self.statements.iter().any(|statement| statement.get_exporter() == Some(key));
-        self.find_closing_statement().is_some_and(|closing| {
-            closing.list_standby_keys().into_iter().chain([closing.genesis().founder]).all(has_exported)
-        })
+    /// Requires a statement of each of a stall's staff that has joined, unless `is_excused` holds for its device.
+    pub fn check_staff_statements(&mut self, is_excused: impl Fn(usize) -> bool) {
+        let (members, group) = (self.members, &self.plan.groups[self.index]);
+        for member in members.iter().filter(|member| !group.customers.contains(&member.device)) {
+            let error = match &member.audit {
+                Some(audit) => audit.export_error.as_deref().filter(|_| audit.phase != Phase::Joining),
+                None => Some("its audit failed"),
+            };
+            if let Some(error) = error.filter(|_| !is_excused(member.device)) {
+                self.add_violation(member, &format!("settlement: this till exported no statement: {error}"));
+            }
+        }
     }
 
     pub fn find_closing_statement(&self) -> Option<&VerifiedStatement> {
         self.statements.iter().find(|statement| statement.is_closed())
     }
 
-    /// Fills [`Self::latencies_us`] and [`Self::violations`], and returns the figures.
+    /// Fills [`Self::payments`] and [`Self::violations`], and returns the figures.
     pub fn run_checks(&mut self, is_disrupted: bool) -> GroupReport {
         let (group, schedule) = (&self.plan.groups[self.index], Schedule::new(self.plan, self.index));
         self.check_audits();
-        let (latencies_us, windows_us) = self.check_samples(&schedule);
+        let (payments, windows_us) = self.check_samples(&schedule);
         let closing = self.find_closing_statement().cloned();
         let stride = compute_sample_stride(schedule.transfers.len());
-        self.latencies_us =
-            latencies_us.iter().flat_map(|&latency_us| std::iter::repeat_n(latency_us, stride)).collect();
+        self.payments = payments.iter().flat_map(|&payment| std::iter::repeat_n(payment, stride)).collect();
         let accounts = self.statements.first().map(VerifiedStatement::list_accounts).unwrap_or_default();
         let summarize = |latencies_us: &Vec<u64>| Distribution::from_micros(latencies_us.iter().copied());
         GroupReport {
@@ -95,7 +114,7 @@ impl<'a> GroupCheck<'a> {
                 .filter(|account| matches!(account.status, AccountStatus::Expelled(_)))
                 .count(),
             reconciled_count: closing.map_or(0, |statement| self.check_balances(&statement)),
-            latency_ms: summarize(&latencies_us),
+            latency_ms: Distribution::from_micros(payments.iter().map(Payment::get_latency_us)),
             latency_ms_by_window: windows_us.iter().filter(|_| group.kind == GroupKind::Peak).map(summarize).collect(),
         }
     }
@@ -165,7 +184,7 @@ impl<'a> GroupCheck<'a> {
     /// Checks that payer and payee saw each sampled transfer at one position, and returns the microseconds until both
     /// had, and by window until one had. A transfer that an end which was still running never reported counts as the time until the end of
     /// the run.
-    fn check_samples(&mut self, schedule: &Schedule) -> (Vec<u64>, Vec<Vec<u64>>) {
+    fn check_samples(&mut self, schedule: &Schedule) -> (Vec<Payment>, Vec<Vec<u64>>) {
         let members: BTreeMap<_, _> = self.members.iter().map(|member| (member.device, member)).collect();
         let mut samples = BTreeMap::<usize, BTreeMap<usize, Sample>>::new();
         for member in self.members {
@@ -173,7 +192,7 @@ impl<'a> GroupCheck<'a> {
                 samples.entry(sample.0).or_default().insert(member.device, sample);
             }
         }
-        let mut latencies_us = Vec::new();
+        let mut payments = Vec::new();
         let load_start_s = self.plan.scenario.get_load_start_s();
         let mut windows_us = vec![Vec::new(); (self.plan.scenario.duration_s / WINDOW_S) as usize + 1];
         for (index, ends) in samples {
@@ -187,7 +206,7 @@ impl<'a> GroupCheck<'a> {
             }
             let until_end_us = ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64;
             let [payer_us, payee_us] = devices.map(|device| match ends.get(&device) {
-                Some(Sample(_, Some(_), latency_ms)) => latency_ms.map(|latency_ms| u64::from(latency_ms) * 1000),
+                Some(Sample(_, Some(_), latency_ms, _)) => latency_ms.map(|latency_ms| u64::from(latency_ms) * 1000),
                 Some(_) if self.plan.groups[self.index].customers.contains(&device) => Some(until_end_us),
                 _ => members
                     .get(&device)?
@@ -198,8 +217,12 @@ impl<'a> GroupCheck<'a> {
             });
             let window = &mut windows_us[((transfer.time_s - load_start_s) / WINDOW_S) as usize];
             window.extend(payer_us.into_iter().chain(payee_us).min());
-            latencies_us.extend(payer_us.zip(payee_us).map(|(payer_us, payee_us)| payer_us.max(payee_us)));
+            let Some((payer_us, payee_us)) = payer_us.zip(payee_us) else { continue };
+            let accepted_ms = ends.get(&transfer.payer).and_then(|sample| sample.3);
+            let accepted_us = accepted_ms.map_or(payer_us, |accepted_ms| payer_us.min(u64::from(accepted_ms) * 1000));
+            let stages_us = [accepted_us, payer_us - accepted_us, payee_us.saturating_sub(payer_us)];
+            payments.push(Payment { transfer: *transfer, stages_us });
         }
-        (latencies_us, windows_us)
+        (payments, windows_us)
     }
 }

@@ -31,8 +31,12 @@ pub(super) enum Record {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Observation {
-    /// The node acknowledged the transfer with this index.
-    Accepted(usize),
+    /// The node acknowledged the transfer with this index, this many milliseconds after its scheduled time.
+    Accepted(usize, u32),
+    /// The node reported itself as a current member at this time.
+    Joined(f64),
+    /// The node reported the group's dissolution at this time.
+    Dissolved(f64),
     Final(FinalEntry),
     Head(LogHead),
 }

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use super::credentials::TICKET_VALUE;
-use super::group_check::{GroupCheck, GroupReport};
+use super::group_check::{GroupCheck, GroupReport, Payment};
 use super::placement::Placement;
 use super::plan::{GroupKind, Plan};
 use super::result::{CustomerResult, MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult, ShardSummary};
 use super::scenario::SiteTransport;
 use super::settlement::{Evidence, SettlementSummary, check_settlement};
+use super::timing::{TimingInput, TimingReport};
 use crate::analysis::Distribution;
 
 /// The number of violations, of unfinished transfers and of node failures that the text form shows.
@@ -43,6 +44,8 @@ pub struct SiteReport {
     settlement: SettlementSummary,
     /// Each group's p99 latency as a percentage of its p99 in the baseline report, by group.
     baseline_p99_percent: BTreeMap<usize, u64>,
+    #[serde(default)]
+    timing: TimingReport,
     groups: Vec<GroupReport>,
     shards: Vec<ShardSummary>,
 }
@@ -51,7 +54,7 @@ pub struct SiteReport {
 /// result count as lost. Their groups are disrupted, as are those of restarted shards and of `partitioned_shards`.
 pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_program: &Path) -> Result<SiteReport> {
     let (mut run, mut shards, mut members) = (None, BTreeMap::new(), BTreeMap::<usize, Vec<MemberResult>>::new());
-    let (mut report, mut customers) = (SiteReport::default(), Vec::new());
+    let (mut report, mut customers, mut usages) = (SiteReport::default(), Vec::new(), Vec::new());
     for entry in paths.iter().flat_map(WalkDir::new) {
         let path = entry?.into_path();
         if !path.to_string_lossy().ends_with(RESULT_FILE_SUFFIX) {
@@ -62,6 +65,7 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
         ensure!(shards.insert(result.summary.index, result.summary).is_none(), "{} repeats a shard", path.display());
         result.members.into_iter().for_each(|member| members.entry(member.group).or_default().push(member));
         customers.extend(result.customers);
+        usages.push(result.usage);
     }
     let RunParameters { scenario, shard_count, .. } =
         run.with_context(|| format!("found no *{RESULT_FILE_SUFFIX} file"))?;
@@ -71,7 +75,7 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
     }
     let plan = Plan::new(scenario);
     let placement = Placement::new(&plan, shard_count);
-    let mut evidence = report.check_groups(&plan, &placement, &members, |shard| {
+    let (mut evidence, payments) = report.check_groups(&plan, &placement, &members, |shard| {
         partitioned_shards.contains(&shard) || shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
     });
     report.check_customers(customers, &mut evidence);
@@ -84,6 +88,14 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
     report.shards = shards.into_values().collect();
     let overloaded = report.shards.iter().filter(|shard| shard.is_overloaded());
     report.overloaded_shards = overloaded.map(|shard| shard.index).collect();
+    report.timing = TimingReport::new(&TimingInput {
+        plan: &plan,
+        placement: &placement,
+        groups: &report.groups,
+        payments: &payments,
+        usages: &usages,
+        overloaded_shards: &report.overloaded_shards,
+    });
     Ok(report)
 }
 
@@ -98,24 +110,31 @@ impl SiteReport {
         }
     }
 
+    /// Returns the evidence for settlement, and the payments of each of [`Self::groups`].
     fn check_groups(
         &mut self,
         plan: &Plan,
         placement: &Placement,
         members: &BTreeMap<usize, Vec<MemberResult>>,
         is_disrupted: impl Fn(usize) -> bool + Sync,
-    ) -> Evidence {
+    ) -> (Evidence, Vec<Vec<Payment>>) {
+        let is_excused =
+            |device: usize| plan.devices[device].behavior.is_some() || is_disrupted(placement.devices[&device].shard);
         let groups = plan.groups.par_iter().enumerate().filter(|(_, group)| !group.members.is_empty());
         let checks = groups.map(|(index, group)| {
             let emulator =
                 (plan.scenario.transport == SiteTransport::Radio).then(|| placement.emulators[&group.channel]);
             let mut locations = group.iter_devices().map(|device| placement.devices[&device]).chain(emulator);
             let mut check = GroupCheck::new(plan, index, members.get(&index).map_or(&[], Vec::as_slice));
-            (check.run_checks(locations.any(|location| is_disrupted(location.shard))), check)
+            let report = check.run_checks(locations.any(|location| is_disrupted(location.shard)));
+            if group.kind == GroupKind::Stall {
+                check.check_staff_statements(is_excused);
+            }
+            (report, check)
         });
         let (mut evidence, mut latencies_us) =
             (Evidence { is_complete: true, ..Evidence::default() }, BTreeMap::<_, Vec<_>>::new());
-        let mut uncertain_customers = BTreeSet::new();
+        let (mut uncertain_customers, mut payments) = (BTreeSet::new(), Vec::new());
         for (group, check) in checks.collect::<Vec<_>>() {
             let results = members.get(&group.index).map_or(&[][..], Vec::as_slice);
             let is_customer = |result: &&MemberResult| plan.groups[group.index].customers.contains(&result.device);
@@ -128,8 +147,15 @@ impl SiteReport {
                 *self.final_phases.entry(phase.clone()).or_default() += count;
             }
             let closing = check.find_closing_statement();
-            evidence.is_complete &=
-                closing.is_some() && (group.kind != GroupKind::Stall || check.has_required_statements());
+            // A standby would have to answer the challenge too, which only the founder can.
+            let founder = plan.groups[group.index].members[0].device;
+            let has_answer = results.iter().any(|result| {
+                result.device == founder && result.audit.as_ref().is_some_and(|audit| audit.statement.is_some())
+            });
+            evidence.is_complete &= closing.is_some_and(|closing| {
+                group.kind != GroupKind::Stall
+                    || (closing.list_standby_keys().is_empty() && (has_answer || !is_excused(founder)))
+            });
             if let Some(statement) = closing.filter(|_| group.kind == GroupKind::Kitty) {
                 let credits = statement.list_accounts().into_iter().map(|account| i128::from(account.balance.max(0)));
                 evidence.kitty_credits.insert(*statement.group(), credits.sum());
@@ -150,15 +176,16 @@ impl SiteReport {
             latencies_us
                 .entry(group.kind)
                 .or_default()
-                .extend(check.latencies_us.into_iter().filter(|_| !group.is_disrupted));
+                .extend(check.payments.iter().map(Payment::get_latency_us).filter(|_| !group.is_disrupted));
             self.violations.extend(check.violations);
             self.groups.push(group);
+            payments.push(check.payments);
         }
         evidence.spending.retain(|device, _| !uncertain_customers.contains(device));
         self.latency_ms = Distribution::from_micros(latencies_us.values().flatten().copied());
         let by_kind = latencies_us.into_iter().map(|(kind, each)| (kind, Distribution::from_micros(each.into_iter())));
         self.latency_ms_by_kind = by_kind.collect();
-        evidence
+        (evidence, payments)
     }
 
     fn check_customers(&mut self, customers: Vec<CustomerResult>, evidence: &mut Evidence) {
@@ -187,7 +214,7 @@ impl SiteReport {
             "{}{} groups: count={} scheduled={} accepted={} final={} members={} reconciled={} expelled={} \
              closed={} group_p99_ms: median={:.0} p99={:.0} max={:.0}",
             if is_disrupted { "disrupted " } else { "" },
-            format!("{kind:?}").to_lowercase(),
+            kind.get_name(),
             sum_counts(|_| 1),
             sum_counts(|group| group.scheduled_count),
             sum_counts(|group| group.accepted_count),
@@ -238,6 +265,7 @@ impl SiteReport {
 
 impl fmt::Display for SiteReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.timing.fmt(formatter)?;
         self.format_shards(formatter)?;
         for is_disrupted in [false, true] {
             for kind in [GroupKind::Peak, GroupKind::Kitty, GroupKind::Stall] {

@@ -18,7 +18,9 @@ mod scenario;
 mod session;
 mod settlement;
 mod shard;
+mod timing;
 mod transfers;
+mod usage;
 
 pub use merge::{SiteReport, merge_results};
 pub use scenario::SiteScenario;

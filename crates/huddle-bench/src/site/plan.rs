@@ -33,6 +33,16 @@ pub(super) enum GroupKind {
     Stall,
 }
 
+impl GroupKind {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Peak => "peak",
+            Self::Kitty => "kitty",
+            Self::Stall => "stall",
+        }
+    }
+}
+
 pub(super) struct GroupPlan {
     pub channel: usize,
     pub kind: GroupKind,

@@ -1,6 +1,6 @@
 //! The compact file that a shard writes at its end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Write};
 use std::path::Path;
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::journal::{FinalEntry, Observation};
 use super::scenario::SiteScenario;
+use super::transfers::Schedule;
+use super::usage::{ChannelLoad, Counters};
 use crate::backend::ResourceUsage;
 
 pub(super) const RESULT_FILE_SUFFIX: &str = ".shard.json.gz";
@@ -36,6 +38,7 @@ pub(super) struct RunParameters {
 pub(super) struct ShardResult {
     pub run: RunParameters,
     pub summary: ShardSummary,
+    pub usage: ShardUsage,
     pub members: Vec<MemberResult>,
     pub customers: Vec<CustomerResult>,
 }
@@ -67,6 +70,54 @@ impl ShardSummary {
     pub fn is_overloaded(&self) -> bool {
         let delays_ms = [self.timer_lateness_p99_ms, self.emulator_lateness_p99_ms, self.sync_p99_ms];
         delays_ms.iter().any(|&delay_ms| delay_ms > MAX_DELAY_MS) || self.cpu_wait_ratio > MAX_CPU_WAIT_RATIO
+    }
+}
+
+/// What a shard measured for the [timing report](super::timing).
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ShardUsage {
+    pub completions: Completions,
+    /// The honest nodes' totals under load, by channel and by the kind of their first group.
+    pub node_counters: BTreeMap<usize, BTreeMap<String, Counters>>,
+    pub channels: BTreeMap<usize, ChannelLoad>,
+    /// The fraction of the machine's cores that the shard and its nodes used under load.
+    pub cpu_ratio: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum SitePhase {
+    /// Until the members that join before the load are current.
+    Formation,
+    /// Until the payments are final.
+    Load,
+    /// Until the remaining members report the dissolution.
+    Closing,
+}
+
+/// By phase and group.
+pub(super) type Completions = BTreeMap<SitePhase, BTreeMap<usize, Completion>>;
+
+/// When some work was due and when it was finished, in seconds from the start of the run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Completion {
+    pub due_s: f64,
+    /// The end of the last part that was finished.
+    pub finished_s: Option<f64>,
+    pub is_complete: bool,
+}
+
+impl Completion {
+    pub fn new(due_s: f64, finished_s: Option<f64>) -> Self {
+        Self { due_s, finished_s, is_complete: finished_s.is_some() }
+    }
+
+    pub fn merge_with(self, other: Self) -> Self {
+        Self {
+            due_s: self.due_s.max(other.due_s),
+            finished_s: self.finished_s.into_iter().chain(other.finished_s).reduce(f64::max),
+            is_complete: self.is_complete && other.is_complete,
+        }
     }
 }
 
@@ -102,9 +153,10 @@ pub(super) fn compute_sample_stride(transfer_count: usize) -> usize {
     transfer_count.div_ceil(MAX_SAMPLES_PER_GROUP)
 }
 
-/// A transfer's index and, once final at this member, its position and latency in milliseconds.
+/// A transfer's index and, once final at this member, its position and latency in milliseconds. The last field is the
+/// latency of the payer's acknowledgement.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Sample(pub usize, pub Option<u64>, pub Option<u32>);
+pub(super) struct Sample(pub usize, pub Option<u64>, pub Option<u32>, pub Option<u32>);
 
 /// A member's state at the end of the run.
 #[derive(Serialize, Deserialize)]
@@ -117,13 +169,18 @@ pub(super) struct Audit {
     pub observed_since_s: f64,
     /// The statement file, from one member of each group.
     pub statement: Option<String>,
+    /// Why the member, which was asked for a statement, returned none.
+    pub export_error: Option<String>,
     pub violations: Vec<String>,
 }
 
 /// One member's part of the journal.
 #[derive(Default)]
 pub(super) struct MemberHistory {
-    accepted: BTreeSet<usize>,
+    /// The latency of each acknowledgement in milliseconds, by transfer.
+    accepted: BTreeMap<usize, u32>,
+    pub joined_s: Option<f64>,
+    pub dissolved_s: Option<f64>,
     entries: BTreeMap<u64, FinalEntry>,
     transfers: BTreeMap<usize, FinalEntry>,
     pub heads: Vec<LogHead>,
@@ -138,12 +195,23 @@ impl MemberHistory {
 
     /// Lists the transfers that the node acknowledged and never reported final.
     pub fn list_pending_transfers(&self) -> impl Iterator<Item = usize> {
-        self.accepted.iter().copied().filter(|index| !self.transfers.contains_key(index))
+        self.accepted.keys().copied().filter(|index| !self.transfers.contains_key(index))
     }
 
     /// Returns whether the node has acknowledged transfer `index`, and its position if the node has reported one.
     pub fn find_transfer(&self, index: usize) -> (bool, Option<u64>) {
-        (self.accepted.contains(&index), self.transfers.get(&index).map(|entry| entry.position))
+        (self.accepted.contains_key(&index), self.transfers.get(&index).map(|entry| entry.position))
+    }
+
+    /// Returns `None` if the member has no transfer that is pending or has a latency.
+    pub fn compute_load_completion(&self, schedule: &Schedule) -> Option<Completion> {
+        let finals = self.transfers.iter().filter_map(|(&index, entry)| Some((index, Some(entry.latency_ms?))));
+        let transfers = finals.chain(self.list_pending_transfers().map(|index| (index, None)));
+        let completions = transfers.map(|(index, latency_ms)| {
+            let due_s = schedule.transfers[index].time_s;
+            Completion::new(due_s, latency_ms.map(|latency_ms| due_s + f64::from(latency_ms) / 1e3))
+        });
+        completions.reduce(Completion::merge_with)
     }
 
     pub fn build_result(
@@ -154,8 +222,11 @@ impl MemberHistory {
         audit: Option<Audit>,
     ) -> MemberResult {
         let stride = compute_sample_stride(transfer_count);
-        let finals = self.transfers.iter().map(|(&index, entry)| Sample(index, Some(entry.position), entry.latency_ms));
-        let samples = finals.chain(self.list_pending_transfers().map(|index| Sample(index, None, None)));
+        let build_sample =
+            |index, position, latency_ms| Sample(index, position, latency_ms, self.accepted.get(&index).copied());
+        let finals =
+            self.transfers.iter().map(|(&index, entry)| build_sample(index, Some(entry.position), entry.latency_ms));
+        let samples = finals.chain(self.list_pending_transfers().map(|index| build_sample(index, None, None)));
         MemberResult {
             group,
             device,
@@ -170,7 +241,9 @@ impl MemberHistory {
 
     pub fn add_observation(&mut self, observation: Observation) {
         match observation {
-            Observation::Accepted(index) => _ = self.accepted.insert(index),
+            Observation::Accepted(index, latency_ms) => _ = self.accepted.insert(index, latency_ms),
+            Observation::Joined(time_s) => _ = self.joined_s.get_or_insert(time_s),
+            Observation::Dissolved(time_s) => _ = self.dissolved_s.get_or_insert(time_s),
             Observation::Head(head) => self.heads.push(head),
             Observation::Final(entry) => {
                 let first = self.entries.entry(entry.position).or_insert(entry);

@@ -92,12 +92,20 @@ impl Session {
             }
         }
         let is_stall = self.shard.plan.groups[self.member.group].kind == GroupKind::Stall;
-        let challenge = is_stall.then_some(super::settlement::CHALLENGE);
-        let statement =
-            if self.is_statement_source() { self.client.answer_challenge(challenge).await.ok() } else { None };
-        let (statement, has_gap) = (statement.map(|view| view.file), status.missing_entry_count > 0);
-        let observed_since_s = self.shard.started_s;
-        Ok(Audit { phase: status.phase, head: status.log_head, has_gap, observed_since_s, statement, violations })
+        // Only the founder holds the vendor's key.
+        let challenge = (is_stall && self.is_founder()).then_some(super::settlement::CHALLENGE);
+        let export =
+            if self.is_statement_source() { Some(self.client.answer_challenge(challenge).await) } else { None };
+        Ok(Audit {
+            phase: status.phase,
+            head: status.log_head,
+            has_gap: status.missing_entry_count > 0,
+            observed_since_s: self.shard.started_s,
+            export_error: export.as_ref().and_then(|result| Some(result.as_ref().err()?.to_string())),
+            // The copies of the other tills would only enlarge the result.
+            statement: export.and_then(Result::ok).filter(|_| !is_stall || self.is_founder()).map(|view| view.file),
+            violations,
+        })
     }
 
     /// Waits until the stream has delivered the node's whole history, so that the member's entries cover any status
@@ -166,10 +174,10 @@ impl Session {
             self.shard.sleep_until(transfer.time_s).await;
             let payee = self.get_group().keys[&transfer.payee];
             let request = Request::Transfer { payee, amount: transfer.amount, reference: String::new() };
-            let session = self.clone();
+            let (session, time_s) = (self.clone(), transfer.time_s);
             submissions.spawn(tokio::time::timeout(SUBMIT_TIMEOUT, async move {
                 if session.submit_request(create_transfer_id(index), request).await {
-                    session.record_observation(Observation::Accepted(index));
+                    session.record_observation(Observation::Accepted(index, session.shard.measure_latency_ms(time_s)));
                 }
             }));
             while submissions.try_join_next().is_some() {}
@@ -187,9 +195,18 @@ impl Session {
         let mut current_since_s = f64::INFINITY;
         loop {
             match stream.read_update().await? {
-                Update::Status(status) if status.is_current && status.phase != Phase::Joining => {
-                    current_since_s = current_since_s.min(self.shard.read_clock_s());
-                    self.record_observation(Observation::Head(status.log_head));
+                Update::Status(status) => {
+                    let now_s = self.shard.read_clock_s();
+                    if status.is_current && status.phase != Phase::Joining {
+                        if now_s < current_since_s {
+                            current_since_s = now_s;
+                            self.record_observation(Observation::Joined(now_s));
+                        }
+                        self.record_observation(Observation::Head(status.log_head));
+                    }
+                    if status.phase == Phase::Dissolved {
+                        self.record_observation(Observation::Dissolved(now_s));
+                    }
                 }
                 Update::Entry(entry) => {
                     self.record_observation(Observation::Final(self.describe_entry(&entry, current_since_s)));
@@ -212,7 +229,7 @@ impl Session {
             payer.zip(payee).and_then(|(payer, payee)| group.schedule.find_transfer(payer, payee, amount, now_s));
         let scheduled_s = transfer.map(|index| group.schedule.transfers[index].time_s);
         let latency_ms =
-            scheduled_s.filter(|&time_s| time_s >= current_since_s).map(|time_s| ((now_s - time_s) * 1e3) as u32);
+            scheduled_s.filter(|&time_s| time_s >= current_since_s).map(|time_s| self.shard.measure_latency_ms(time_s));
         FinalEntry { position: entry.position, balance_change, transfer, latency_ms }
     }
 

@@ -28,7 +28,8 @@ pub(super) struct Evidence {
     pub takings: BTreeMap<usize, i128>,
     /// What each device saw applied, if it saw every result and each of its stalls has closed.
     pub spending: BTreeMap<usize, i128>,
-    /// Whether every group has a closing statement, and every stall a statement of its till.
+    /// Whether every group has a closing statement, no stall has closed with a standby, and no disruption has
+    /// cost a founder's statement.
     pub is_complete: bool,
 }
 

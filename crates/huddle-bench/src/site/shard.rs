@@ -13,14 +13,15 @@ use huddle_types::{CustomerCode, GroupId, Hash, Invite, PeerId, PublicKey};
 use rustix::process::getpid;
 use tokio::task::JoinSet;
 
-use super::audit::{audit_customers, audit_members, wait_until_idle};
+use super::audit::{audit_customers, audit_members, collect_completions, wait_until_idle};
 use super::device::Device;
 use super::journal::Journal;
 use super::placement::{Location, Placement};
 use super::plan::Plan;
-use super::result::{RunParameters, ShardResult, ShardSummary};
+use super::result::{RunParameters, ShardResult, ShardSummary, ShardUsage};
 use super::scenario::{SiteScenario, SiteTransport};
 use super::transfers::Schedule;
+use super::usage::{add_counters, measure_channels};
 use crate::analysis::Distribution;
 use crate::process::{
     UsageMeter, compute_cpu_wait_ratio, describe_launch, lower_priority, prepare_launcher, summarize_usage,
@@ -163,19 +164,29 @@ impl Shard {
         self.started_s + self.started_at.elapsed().as_secs_f64()
     }
 
+    pub fn measure_latency_ms(&self, scheduled_s: f64) -> u32 {
+        ((self.read_clock_s() - scheduled_s) * 1e3) as u32
+    }
+
     pub async fn sleep_until(&self, time_s: f64) {
         tokio::time::sleep(Duration::from_secs_f64((time_s - self.read_clock_s()).max(0.0))).await;
+    }
+
+    /// Iterates over the channels whose emulators run on this shard.
+    fn iter_local_channels(&self) -> impl Iterator<Item = (usize, Location)> {
+        let channels = self.placement.emulators.iter().map(|(&channel, &location)| (channel, location));
+        channels.filter(|(_, location)| {
+            location.shard == self.index && self.plan.scenario.transport == SiteTransport::Radio
+        })
     }
 
     fn start_emulators(&self, options: &ShardOptions) -> Result<Vec<Emulator>> {
         let scenario = &self.plan.scenario;
         let mut emulators = Vec::new();
-        for (&channel, &location) in &self.placement.emulators {
-            if location.shard == options.index && scenario.transport == SiteTransport::Radio {
-                let address = SocketAddr::new(options.bind_address, options.get_port(location)?);
-                let emulator = Emulator::start(address, scenario.radio.clone(), scenario.seed ^ channel as u64);
-                emulators.push(emulator.with_context(|| format!("cannot start an emulator on {address}"))?);
-            }
+        for (channel, location) in self.iter_local_channels() {
+            let address = SocketAddr::new(options.bind_address, options.get_port(location)?);
+            let emulator = Emulator::start(address, scenario.radio.clone(), scenario.seed ^ channel as u64);
+            emulators.push(emulator.with_context(|| format!("cannot start an emulator on {address}"))?);
         }
         Ok(emulators)
     }
@@ -252,7 +263,7 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
     emulators.iter().for_each(Emulator::reset_lateness);
     let mut harness_meter = UsageMeter::new(true);
     harness_meter.reset_counters(Some(getpid()));
-    shard.sleep_until(run.scenario.get_load_end_s()).await;
+    let channel_loads = measure_channels(&shard, &emulators).await;
     let harness_cpu_cores = harness_meter.measure_cpu_cores(getpid());
     let slowest_emulator =
         emulators.iter().map(Emulator::get_statistics).max_by_key(|statistics| statistics.lateness_p99);
@@ -261,15 +272,28 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
     wait_until_idle(&shard, &devices, &emulators).await;
     let members = audit_members(&shard, &devices).await;
     let customers = audit_customers(&devices).await;
-    let mut usages = Vec::new();
+    let mut usage = ShardUsage { completions: collect_completions(&shard, &members), ..ShardUsage::default() };
+    usage.channels = shard.iter_local_channels().map(|(channel, _)| channel).zip(channel_loads).collect();
+    let (mut usages, mut node_cpu_s) = (Vec::new(), 0.0);
     for mut device in devices {
         device.kill_process().await?;
+        let counters = device.collect_counters();
+        node_cpu_s += counters["cpu_s"];
+        if shard.plan.devices[device.index].behavior.is_none() {
+            let first =
+                shard.plan.list_memberships(device.index).into_iter().min_by(|a, b| a.join_s.total_cmp(&b.join_s));
+            let role = first.map_or("no_group", |member| shard.plan.groups[member.group].kind.get_name());
+            let roles = usage.node_counters.entry(shard.plan.devices[device.index].channel).or_default();
+            add_counters(roles.entry(role.to_owned()).or_default(), &counters);
+        }
         usages.push(device.meter.usage);
     }
+    let core_count = std::thread::available_parallelism()?.get();
+    usage.cpu_ratio = (node_cpu_s / run.scenario.duration_s + harness_cpu_cores) / core_count as f64;
     let summary = ShardSummary {
         index,
         device_count,
-        core_count: std::thread::available_parallelism()?.get(),
+        core_count,
         was_interrupted: shard.started_s > 0.0,
         timer_lateness_p99_ms: timer_lateness.p99,
         emulator_lateness_p99_ms: slowest_emulator
@@ -281,5 +305,5 @@ pub async fn run_shard(options: ShardOptions) -> Result<()> {
         resources: summarize_usage(&usages, slowest_emulator.as_ref()),
         node_failures: shard.journal.list_node_failures(),
     };
-    ShardResult { run, summary, members, customers }.write_file(&options.output_directory)
+    ShardResult { run, summary, usage, members, customers }.write_file(&options.output_directory)
 }

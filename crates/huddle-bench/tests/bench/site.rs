@@ -129,11 +129,27 @@ fn stalls_settle_with_what_their_customers_saw_and_an_unfinished_purchase_is_rep
 
     let result = read_result(directory);
     let customer = result["members"].as_array().unwrap().iter().position(|member| member["audit"].is_null()).unwrap();
+    let report: Value = serde_json::from_reader(File::open(directory.join("report.json")).unwrap()).unwrap();
+    // The timing report reads these by name.
+    let counters = result["usage"]["node_counters"].to_string();
+    for name in ["sync_time_us", "send_time_us", "link_sent_class_bytes_turn", "gossip_sent_repair_bytes", "cpu_s"] {
+        assert!(counters.contains(&format!("\"{name}\"")), "{name}: {counters}");
+    }
+    assert!(
+        ["Formation", "Load", "Closing"].iter().all(|phase| text.contains(&format!("{phase}: groups=3 "))),
+        "{text}"
+    );
+    let is_staff = |member: &Value| {
+        !member["audit"].is_null() && report["groups"][member["group"].as_u64().unwrap() as usize]["kind"] == "stall"
+    };
+    let staff = result["members"].as_array().unwrap().iter().position(is_staff).unwrap();
     for (pointer, value, expected_exit_code, expected_text) in [
         (format!("/members/{customer}/balance"), json!(-1), 1, "and its vendor is paid"),
         (format!("/members/{customer}/balance"), json!(-1), 1, "and its leftover is"),
         (format!("/members/{customer}/samples/0/1"), json!(999), 1, "P2: transfer"),
         (format!("/members/{customer}/unfinished_transfers"), json!([7]), 0, "accepted and never final: group"),
+        (format!("/members/{staff}/audit/export_error"), json!("x"), 1, "this till exported no statement: x"),
+        (format!("/members/{staff}/audit"), Value::Null, 1, "this till exported no statement: its audit failed"),
         ("/customers/0/remaining".to_owned(), json!(1), 1, "and can spend 1"),
         ("/customers/0/files".to_owned(), json!(["{}"]), 1, "a file is refused"),
     ] {

@@ -381,7 +381,7 @@ impl Exchange {
             context.transport.start_visit(self.group_id, &self.visit.get_code().addresses);
         }
         while let Some(transmit) = self.visit.poll_transmit(now) {
-            context.record_transmission(&transmit, context.transport.send_visit_frame(self.group_id, &transmit));
+            context.record_transmission(&transmit, || context.transport.send_visit_frame(self.group_id, &transmit));
         }
         if self.visit.poll_timeout().is_none() {
             self.stop_discovery(context);
