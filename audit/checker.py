@@ -4,11 +4,13 @@ from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from statistics import median_low
+from typing import TypeVar
 
-from .history import Json, Record
+from .history import History, Json, Record
 from .model import FINAL_STATES, Model, Submission, get_keys, get_payment
 
 Check = Callable[[Model], Iterator[str]]
+ModelType = TypeVar("ModelType", bound=History)
 
 EXIT_STATUS_BY_STATE = {"applied": 0, "rejected": 3, "failed": 3, "pending": 4, None: 1}
 PERMANENT_REFUSAL_CODES = {"not_member", "dissolved", "unknown_account"}
@@ -248,7 +250,7 @@ def check_money(model: Model) -> Iterator[str]:
             yield f"the statement of node {record.node} is not closed with the log's balances"
 
 
-def check_exit_statuses(model: Model) -> Iterator[str]:
+def check_exit_statuses(model: History) -> Iterator[str]:
     """`huddle pay` exits with 0 only for an applied payment."""
     for record in model.get_records("submit"):
         expected = EXIT_STATUS_BY_STATE[record.response.get("state")]
@@ -256,14 +258,26 @@ def check_exit_statuses(model: Model) -> Iterator[str]:
             yield f"`huddle pay` must exit with {expected}, but gave {record.response}"
 
 
-def check_liveness(model: Model) -> Iterator[str]:
+def check_liveness(model: History) -> Iterator[str]:
     """The group recovers unaided, no node crashes, and every command outside the payment load succeeds."""
     for record in model.get_records("timeout"):
         yield record.response["message"]
     for record in model.get_records("stop"):
         if record.response["earlier_exit_status"] is not None:
             yield f"node {record.node} had exited by itself with {record.response}"
-    commands = ("join", "deposit", "sleep", "wake", "leave", "dissolve", "save", "proofs", "verify")
+    commands = (
+        "join",
+        "deposit",
+        "sleep",
+        "wake",
+        "leave",
+        "dissolve",
+        "save",
+        "proofs",
+        "verify",
+        "retire",
+        "continue",
+    )
     for record in model.get_records(*commands, "page", "statement", "final_status"):
         if record.error_code or record.response.get("exit_status"):
             yield f"{record.operation} failed at node {record.node} at {record.end:.2f} s: {record.response}"
@@ -287,6 +301,6 @@ CHECKS: list[Check] = [
 ]
 
 
-def find_violations(model: Model, checks: list[Check]) -> dict[str, list[str]]:
+def find_violations(model: ModelType, checks: list[Callable[[ModelType], Iterator[str]]]) -> dict[str, list[str]]:
     """Returns the messages of each check that failed."""
     return {check.__name__: messages for check in checks if (messages := list(check(model)))}

@@ -3,7 +3,8 @@
 import re
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sized
+from contextlib import contextmanager
 from pathlib import Path
 
 from .history import Json, Recorder
@@ -11,6 +12,15 @@ from .node import Node
 from .proxy import LOOPBACK, Proxy
 
 RECOVERY_TIMEOUT_SECONDS = 90
+
+
+def wait_until_empty(description: str, find_remaining: Callable[[], Sized]) -> None:
+    """Raises a `TimeoutError` with `description` if `find_remaining` stays non-empty for the recovery timeout."""
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while remaining := find_remaining():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description} after {RECOVERY_TIMEOUT_SECONDS} s: {remaining}")
+        time.sleep(0.25)
 
 
 class Cluster:
@@ -35,6 +45,14 @@ class Cluster:
             node.process.wait()
         self._radio.kill()
         self._radio.wait()
+
+    @contextmanager
+    def record_timeout(self) -> Iterator[None]:
+        """Ends the context at a `TimeoutError`, and records that for `check_liveness`."""
+        try:
+            yield
+        except TimeoutError as error:
+            self.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
 
     def get_next_directory(self) -> Path:
         return self.output_directory / f"node{len(self.nodes)}"
@@ -66,15 +84,12 @@ class Cluster:
 
     def wait_until(self, description: str, predicate: Callable[[Json], bool]) -> None:
         """Waits until every member's status satisfies `predicate`."""
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-        while True:
+
+        def find_failing_nodes() -> dict[int, object]:
             statuses = {node.index: node.call_api("status", "") for node in self.members}
-            failing = {index: s.get("phase", s) for index, s in statuses.items() if "error" in s or not predicate(s)}
-            if not failing:
-                return
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"nodes are not {description} after {RECOVERY_TIMEOUT_SECONDS} s: {failing}")
-            time.sleep(0.25)
+            return {index: s.get("phase", s) for index, s in statuses.items() if "error" in s or not predicate(s)}
+
+        wait_until_empty(f"nodes are not {description}", find_failing_nodes)
 
     def dissolve_group(self) -> None:
         self.nodes[0].run_command("dissolve", ["dissolve"])

@@ -15,12 +15,10 @@ def run_audit(cluster: Cluster, member_count: int, rate: float, seed: int, fault
         cluster.add_member()
     for node in cluster.members:
         workload.start_clients(node)
-    try:
+    with cluster.record_timeout():
         faults = Faults(cluster, workload, seed)
         inject_faults(cluster, faults, fault_names, random.Random(seed))
         faults.dissolve_and_roll_back()
-    except TimeoutError as error:
-        cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
     read_results(cluster, workload)
 
 

@@ -12,8 +12,8 @@ from .cluster import Cluster
 from .node import Node
 from .workload import Workload
 
-WRITE_AHEAD_LOG_OFFSET = 36_864
-WRITE_AHEAD_LOG_BYTES = 262_144
+WRITE_AHEAD_LOG_RANGES = [(512, 8), (36_864, 262_144)]
+"""The offset and length in bytes of the durable sequence number and of the log's pages."""
 
 
 class Faults:
@@ -128,14 +128,19 @@ class Faults:
             self._cluster.join_group(node)
 
     def roll_back_write_ahead_log(self) -> None:
-        """Reverts the pages of the write-ahead log that changed in the last 50 ms before a kill."""
+        """Reverts the write-ahead log and the header's durable sequence number to 50 ms before a kill."""
         node = self._choose_joiner()
         backup_time = self._recorder.get_time()
         with node.get_store_path().open("r+b", buffering=0) as store:
-            backup = os.pread(store.fileno(), WRITE_AHEAD_LOG_BYTES, WRITE_AHEAD_LOG_OFFSET)
+            # A read during a commit could yield a log that the disk never held.
+            node.process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, node.process.pid, os.WSTOPPED)
+            backup = {offset: os.pread(store.fileno(), length, offset) for offset, length in WRITE_AHEAD_LOG_RANGES}
+            node.process.send_signal(signal.SIGCONT)
             time.sleep(0.05)
             node.stop_process(signal.SIGKILL)
-            os.pwrite(store.fileno(), backup, WRITE_AHEAD_LOG_OFFSET)
+            for offset, content in backup.items():
+                os.pwrite(store.fileno(), content, offset)
         self._recorder.append_record("disk_loss", node.index, backup_time, {}, {})
         node.start_process()
 
@@ -168,6 +173,19 @@ class Faults:
         node = self._generator.choice(self._cluster.members)
         self._restore_backup(node, self._get_others([node]))
 
+    def move_device(self) -> None:
+        """Retires a device, and runs its data directory on a second device, which has an empty state directory."""
+        node = self._choose_joiner()
+        node.run_command("retire", ["retire-device"])
+        node.stop_process(signal.SIGKILL)
+        shutil.rmtree(node.state_directory)
+        node.start_process()
+        self._repeat_ids(node)
+
+    def move_key(self) -> None:
+        """Loses a device, and runs only its key on a second device."""
+        self._repeat_ids(self._damage_store(lambda node: node.delete_all_but_key(is_state_deleted=True)))
+
     def clone_member(self) -> None:
         """Runs one key on two copies of its disk, so that it can sign two events with one sequence."""
         cluster, node = self._cluster, self._choose_joiner()
@@ -175,7 +193,7 @@ class Faults:
         self._recorder.append_record("clone", node.index, self._recorder.get_time(), {}, {})
         node.stop_process(signal.SIGKILL)
         shutil.copytree(node.directory, cluster.get_next_directory())
-        shutil.copytree(f"{node.directory}.state", f"{cluster.get_next_directory()}.state")
+        shutil.copytree(node.state_directory, f"{cluster.get_next_directory()}.state")
         # Each copy must sign before it hears the other.
         cluster.proxy.set_partition([[node.index], [len(cluster.nodes)]])
         clone = cluster.start_node()

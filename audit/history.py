@@ -3,6 +3,8 @@
 import json
 import threading
 import time
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -26,6 +28,28 @@ class Record:
     @property
     def error_code(self) -> str | None:
         return str(self.response["error"]["code"]) if "error" in self.response else None
+
+
+class History:
+    """Indexes records by their operation."""
+
+    def __init__(self, records: Iterable[Record]) -> None:
+        self._records_by_operation: dict[str, list[Record]] = defaultdict(list)
+        for record in records:
+            self._records_by_operation[record.operation].append(record)
+
+    def get_records(self, *operations: str) -> list[Record]:
+        records = (record for operation in operations for record in self._records_by_operation[operation])
+        return sorted(records, key=lambda record: record.end)
+
+    def get_answers(self, *operations: str) -> list[Record]:
+        return [record for record in self.get_records(*operations) if not record.error_code]
+
+    def group_calls_by_id(self, *operations: str) -> dict[str, list[Record]]:
+        calls_by_id: dict[str, list[Record]] = defaultdict(list)
+        for call in self.get_records(*operations):
+            calls_by_id[call.request["id"]].append(call)
+        return calls_by_id
 
 
 class Recorder:

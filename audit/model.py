@@ -3,7 +3,7 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from .history import Json, Record
+from .history import History, Json, Record
 
 FINAL_STATES = ("applied", "rejected")
 
@@ -26,15 +26,12 @@ class Submission:
         return [call for call in self.calls if call.response.get("state") in states]
 
 
-class Model:
+class Model(History):
     def __init__(self, records: list[Record]) -> None:
         self.keys = {r.node: r.response["key"] for r in records if r.operation == "join" and "key" in r.response}
         self.clone_times = {record.node: record.start for record in records if record.operation == "clone"}
-        self._records_by_operation: dict[str, list[Record]] = defaultdict(list)
-        for record in records:
-            # A cloned node is dishonest from then on, so nothing is promised about its answers.
-            if record.end <= self.clone_times.get(record.node, record.end):
-                self._records_by_operation[record.operation].append(record)
+        # A cloned node is dishonest from then on, so nothing is promised about its answers.
+        super().__init__(record for record in records if record.end <= self.clone_times.get(record.node, record.end))
         self.final_nodes = [record.node for record in self.get_records("final_status")]
         self.customers = {record.node for record in self.get_records("add_ticket")}
         self.log = self.get_entries(0, "all")
@@ -46,25 +43,15 @@ class Model:
         for entry in self.log:
             self._replay_entry(entry)
 
-    def get_records(self, *operations: str) -> list[Record]:
-        records = (record for operation in operations for record in self._records_by_operation[operation])
-        return sorted(records, key=lambda record: record.end)
-
-    def get_answers(self, *operations: str) -> list[Record]:
-        return [record for record in self.get_records(*operations) if not record.error_code]
-
     def get_entries(self, node: int | None, scope: str) -> list[Json]:
         pages = [page for page in self.get_answers("page") if (page.node, page.request["scope"]) == (node, scope)]
         return [entry for page in pages for entry in page.response["entries"]]
 
     def _group_submissions(self) -> list[Submission]:
-        calls_by_id: dict[str, list[Record]] = defaultdict(list)
-        for call in self.get_records("submit", "outcome"):
-            calls_by_id[call.request["id"]].append(call)
         disk_losses = self.get_records("disk_loss")
         return [
             Submission(submission_id, calls[0].node, calls, count_losses(calls, disk_losses))
-            for submission_id, calls in calls_by_id.items()
+            for submission_id, calls in self.group_calls_by_id("submit", "outcome").items()
         ]
 
     def _replay_entry(self, entry: Json) -> None:

@@ -1,10 +1,9 @@
 """Shows that every check can fail: each mutation falsifies one part of a real history."""
 
-import pickle
 from collections.abc import Callable
 
 from . import checker, stall_checker
-from .history import Json, Record
+from .history import History, Json
 from .model import Model, Submission
 
 
@@ -86,7 +85,7 @@ def mint_money(model: Model) -> None:
     model.get_answers("statement")[-1].response["balances"][0]["balance"] += 1
 
 
-def report_pending_as_success(model: Model) -> None:
+def report_pending_as_success(model: History) -> None:
     next(r for r in model.get_answers("submit") if r.response.get("exit_status") == 4).response["exit_status"] = 0
 
 
@@ -133,16 +132,3 @@ STALL_MUTATIONS: list[tuple[Callable[[Model], None], checker.Check]] = [
     (pay_both_attempts, stall_checker.check_second_attempts),
     (underpay_vendor, stall_checker.check_settlements),
 ]
-
-
-def count_undetected_mutations(records: list[Record]) -> int:
-    """`records` must include a partition and a restart."""
-    serialized, original = pickle.dumps(records), Model(records)
-    undetected_count = 0
-    for mutate, check in STALL_MUTATIONS if original.customers else MUTATIONS:
-        copy = pickle.loads(serialized)
-        mutate(Model(copy))
-        is_detected = bool(set(check(Model(copy))) - set(check(original)))
-        print(f"{mutate.__name__}: {'detected' if is_detected else 'NOT DETECTED'} by {check.__name__}")
-        undetected_count += not is_detected
-    return undetected_count

@@ -32,6 +32,7 @@ class Node:
     def __init__(self, index: int, binary: Path, directory: Path, transport: str, recorder: Recorder) -> None:
         self.index = index
         self.directory = directory
+        self.state_directory = directory.with_suffix(".state")
         self.group_id = ""
         self.key = ""
         self.binary = binary
@@ -44,7 +45,7 @@ class Node:
         start = self._recorder.get_time()
         options = ["--supervised", f"--data-dir={self.directory}", f"--transport={self._transport}"]
         pipe = subprocess.PIPE
-        environment = {**os.environ, "HUDDLE_STATE_DIR": f"{self.directory}.state"}
+        environment = {**os.environ, "HUDDLE_STATE_DIR": str(self.state_directory)}
         # The node inherits an ignored SIGXFSZ and logs to a pipe, so RLIMIT_FSIZE only fails its writes to the store.
         self.process = subprocess.Popen(
             [self.binary, "node", *options],
@@ -74,11 +75,24 @@ class Node:
     def get_store_path(self) -> Path:
         return self.directory / "groups" / f"{self.group_id}.redb"
 
+    def delete_all_but_key(self, is_state_deleted: bool) -> None:
+        """Empties the data directory of a stopped node except for its key."""
+        key_path = self.directory / "identity.key"
+        saved_path = key_path.rename(self.directory.with_suffix(".key"))
+        shutil.rmtree(self.directory)
+        self.directory.mkdir(mode=0o700)
+        saved_path.rename(key_path)
+        if is_state_deleted:
+            shutil.rmtree(self.state_directory)
+
     def call_api(self, operation: str, path: str, request: Json | None = None) -> Json:
-        """Calls `path` below the group's route: PUT if `request` has a `body`, and otherwise GET."""
+        """Calls `path`, which is below the group's route unless it starts with `/v1`.
+
+        The method is the `method` of `request`. It defaults to PUT if `request` has a `body`, and otherwise to GET.
+        """
         start, request = self._recorder.get_time(), request or {}
         try:
-            with self._open_response(path, request.get("body")) as stream:
+            with self._open_response(path, request.get("body"), request.get("method")) as stream:
                 response = parse_response(stream.read())
         except CONNECTION_ERRORS as error:
             response = create_error("no_response", repr(error))
@@ -106,14 +120,17 @@ class Node:
         return cursor
 
     @contextmanager
-    def _open_response(self, path: str, body: Json | None = None) -> Iterator[http.client.HTTPResponse]:
+    def _open_response(
+        self, path: str, body: Json | None = None, method: str | None = None
+    ) -> Iterator[http.client.HTTPResponse]:
         if not (endpoint := self._endpoint):
             raise ConnectionRefusedError(f"node {self.index} is stopped")
         address, token = endpoint
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        method, content = ("PUT", json.dumps(body)) if body else ("GET", None)
+        default_method, content = ("PUT", json.dumps(body)) if body else ("GET", None)
+        route = path if path.startswith("/v1") else f"/v1/groups/{self.group_id}{path}"
         with closing(http.client.HTTPConnection(address, timeout=HTTP_TIMEOUT_SECONDS)) as connection:
-            connection.request(method, f"/v1/groups/{self.group_id}{path}", content, headers)
+            connection.request(method or default_method, route, content, headers)
             yield connection.getresponse()
 
     def _copy_log(self, source: IO[bytes]) -> None:

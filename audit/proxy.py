@@ -4,13 +4,13 @@ import mmap
 import multiprocessing
 import selectors
 import socket
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 LOOPBACK = "127.0.0.1"
 MAX_NODE_COUNT = 64
 VERSION_PREFIX = b"R\x02"
-DELIVER_PREFIX = VERSION_PREFIX + b"\x03"
-"""Starts a bundle from the emulator. A count follows, and each frame's station, delay, length and payload."""
+WELCOME_TAG, DELIVER_TAG, DELIVER_WITH_HEADERS_TAG = 1, 3, 5
+HEADER_BYTES = 2
 
 
 def read_varint(data: bytes, offset: int) -> tuple[int, int]:
@@ -19,15 +19,25 @@ def read_varint(data: bytes, offset: int) -> tuple[int, int]:
     return sum((byte & 0x7F) << 7 * index for index, byte in enumerate(data[offset:end])), end
 
 
-def split_bundle(datagram: bytes) -> Iterator[tuple[int, bytes]]:
-    """Yields the sending station and the encoding of each frame."""
-    _, start = read_varint(datagram, len(DELIVER_PREFIX))
-    while start < len(datagram):
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_varint(value >> 7)
+
+
+def read_frames(datagram: bytes, start: int, has_payloads: bool) -> tuple[list[tuple[int, bytes]], int]:
+    """Returns the sending station and the encoding of each frame in the list at `start`, and the offset after it.
+
+    A frame has a station, a delay, a length and a payload. A header has its first bytes before the length instead.
+    """
+    count, start = read_varint(datagram, start)
+    frames = []
+    for _ in range(count):
         station, offset = read_varint(datagram, start)
         _, offset = read_varint(datagram, offset)
-        length, offset = read_varint(datagram, offset)
-        yield station, datagram[start : offset + length]
-        start = offset + length
+        length, offset = read_varint(datagram, offset if has_payloads else offset + HEADER_BYTES)
+        end = offset + length if has_payloads else offset
+        frames.append((station, datagram[start:end]))
+        start = end
+    return frames, start
 
 
 class Proxy:
@@ -67,17 +77,23 @@ class Proxy:
                     node_addresses[key.data] = source
                     node_socket.sendto(datagram, self._radio_address)
                 else:
-                    for part in self._filter_datagram(datagram, key.data):
-                        node_socket.sendto(part, node_addresses[key.data])
+                    node_socket.sendto(self._filter_datagram(datagram, key.data), node_addresses[key.data])
 
-    def _filter_datagram(self, datagram: bytes, receiver: int) -> list[bytes]:
-        """Returns datagrams with all of `datagram` whose sender is in range of `receiver`."""
-        if not datagram.startswith(VERSION_PREFIX):
-            raise ValueError(f"the emulator's datagram starts with {datagram[:2]!r}, expected {VERSION_PREFIX!r}")
-        if not datagram.startswith(DELIVER_PREFIX):
-            return [datagram]
-        frames = (frame for station, frame in split_bundle(datagram) if self._is_in_range(station, receiver))
-        return [DELIVER_PREFIX + b"\x01" + frame for frame in frames]
+    def _filter_datagram(self, datagram: bytes, receiver: int) -> bytes:
+        """Returns `datagram` without the frames and headers whose sender is out of range of `receiver`."""
+        offset = len(VERSION_PREFIX) + 1
+        filtered, tag = datagram[:offset], datagram[offset - 1]
+        if not datagram.startswith(VERSION_PREFIX) or tag not in (WELCOME_TAG, DELIVER_TAG, DELIVER_WITH_HEADERS_TAG):
+            raise ValueError(f"the emulator's datagram starts with {filtered!r}, which is no known version and tag")
+        if tag == WELCOME_TAG:
+            return datagram
+        for has_payloads in [True] if tag == DELIVER_TAG else [True, False]:
+            frames, offset = read_frames(datagram, offset, has_payloads)
+            kept = [frame for station, frame in frames if self._is_in_range(station, receiver)]
+            filtered += encode_varint(len(kept)) + b"".join(kept)
+        if offset != len(datagram):
+            raise ValueError(f"the emulator's datagram has {len(datagram)} bytes, but its frames end at {offset}")
+        return filtered
 
     def _is_in_range(self, sender: int, receiver: int) -> bool:
         distance = abs(sender % self._zone_count - receiver % self._zone_count)

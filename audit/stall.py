@@ -4,45 +4,52 @@ import csv
 import itertools
 import random
 import signal
-import threading
 
 from .cluster import Cluster
 from .driver import inject_faults, read_results
 from .faults import FAULT_NAMES, Faults
 from .history import Json
 from .node import Node
-from .workload import RETRY_INTERVAL_SECONDS, Workload
+from .workload import Workload
 
 STALL_FAULT_NAMES = [name for name in FAULT_NAMES if name.startswith(("kill", "term", "pause", "partition", "fill"))]
 
 
 class StallCluster(Cluster):
     def open_stall(self, member_count: int, staff_count: int) -> None:
-        till, directory = self.start_node(), self.output_directory
-        self._staff_count, self._visit_numbers = staff_count, itertools.count()
-        key_path = f"{directory}/issuer.key"
-        self._issuer = till.run_command("issue", ["issuer", "create-key", key_path])["issuer"]
-        issued = {}
-        for kind, rows in [
-            ("vendor", "name\nTacos\n"),
-            ("ticket", "amount\n" + "5000\n" * (member_count - staff_count)),
-        ]:
-            source, output = directory / f"{kind}-orders.csv", directory / f"{kind}s.csv"
-            source.write_text(rows)
-            till.run_command("issue", ["issuer", kind, f"--csv={source}", f"--output={output}", f"--key={key_path}"])
-            issued[kind] = [row[kind] for row in csv.DictReader(output.read_text("utf-8-sig").splitlines())]
-        status = till.run_command("join", ["stall", "open", *issued["vendor"]])
+        till = self.open_till(staff_count, [])
+        self._visit_numbers = itertools.count()
+        self._code = till.run_command("invite", ["invite", "--stall", "--with-ledger"])["invite"]
+        for ticket in self.issue_rows("ticket", "amount\n" + "5000\n" * (member_count - staff_count), []):
+            (node := self.start_node()).run_command("add_ticket", ["ticket", "add", ticket])
+            self.join_group(node)
+            self._register_member(node, till.group_id)
+        self.wait_until_voting()
+
+    def open_till(self, staff_count: int, vendor_options: list[str]) -> Node:
+        """Creates the issuer and the vendor, opens the stall, and adds the other staff devices."""
+        till, self._staff_count = self.start_node(), staff_count
+        self.issuer_key_path = self.output_directory / "issuer.key"
+        self.issuer = till.run_command("issue", ["issuer", "create-key", str(self.issuer_key_path)])["issuer"]
+        status = till.run_command(
+            "join", ["stall", "open", *self.issue_rows("vendor", "name\nTacos\n", vendor_options)]
+        )
         self._register_member(till, status["group_id"])
         for _ in range(staff_count - 1):
             self.join_group(node := self.start_node())
             self._register_member(node, till.group_id)
         self._voters = {node.key for node in self.members[: staff_count if staff_count >= 4 else 1]}
-        self._code = till.run_command("invite", ["invite", "--stall", "--with-ledger"])["invite"]
-        for ticket in issued["ticket"]:
-            (node := self.start_node()).run_command("add_ticket", ["ticket", "add", ticket])
-            self.join_group(node)
-            self._register_member(node, till.group_id)
-        self.wait_until_voting()
+        return till
+
+    def issue_rows(self, kind: str, rows: str, options: list[str]) -> list[str]:
+        """Issues a vendor or a ticket for each of the CSV `rows`, and returns their texts."""
+        source, output = self.output_directory / f"{kind}-orders.csv", self.output_directory / f"{kind}s.csv"
+        source.write_text(rows)
+        self.run_issuer_command(kind, f"--csv={source}", f"--output={output}", *options)
+        return [row[kind] for row in csv.DictReader(output.read_text("utf-8-sig").splitlines())]
+
+    def run_issuer_command(self, *arguments: str) -> Json:
+        return self.nodes[0].run_command("issue", ["issuer", *arguments, f"--key={self.issuer_key_path}"])
 
     def join_group(self, node: Node) -> Json:
         """A staff device joins by invite, and a customer by a purchase."""
@@ -67,7 +74,7 @@ class StallCluster(Cluster):
         for node in nodes:
             answer = [challenge] if node.index < self._staff_count else []
             node.run_command("save", ["statement", f"--output={directory}/{node.index}.json", *answer])
-        options = [f"--issuer={self._issuer}", f"--tickets={root}/tickets.csv", f"--vendors={root}/vendors.csv"]
+        options = [f"--issuer={self.issuer}", f"--tickets={root}/tickets.csv", f"--vendors={root}/vendors.csv"]
         options.append(challenge)
         self.nodes[0].run_command(operation, ["settle", str(directory), *options])
 
@@ -79,11 +86,7 @@ class StallCluster(Cluster):
 
 class StallWorkload(Workload):
     def start_payer(self, node: Node, is_staff: bool) -> None:
-        thread = threading.Thread(
-            target=self._send_refunds if is_staff else self._send_purchases, args=[node], daemon=True
-        )
-        self._payer_threads.append(thread)
-        thread.start()
+        self.start_payer_thread(self._send_refunds if is_staff else self._send_purchases, node)
 
     def _send_purchases(self, node: Node) -> None:
         """Buys again while a purchase is pending in a quarter of the cases, and always after 4 s."""
@@ -113,9 +116,7 @@ class StallWorkload(Workload):
                 self._submit_request(node, "refund", {"id": refund_id, "body": {"refund": refund}})
 
     def _submit_request(self, node: Node, operation: str, request: Json) -> None:
-        while node.call_api(operation, f"/submissions/{request['id']}", request).get("error", {}).get("retryable"):
-            if self._stopped.wait(RETRY_INTERVAL_SECONDS):
-                return
+        self.submit_until_answered(node, operation, f"/submissions/{request['id']}", request)
 
 
 def create_purchase(submission_id: str, payee: str, amount: int) -> Json:
@@ -132,7 +133,7 @@ def run_stall_audit(
     for node in cluster.members:
         workload.start_payer(node, node in staff)
         workload.start_observers(node)
-    try:
+    with cluster.record_timeout():
         inject_faults(cluster, Faults(cluster, workload, seed), fault_names, random.Random(seed))
         for node in staff:
             node.stop_process(signal.SIGKILL)
@@ -141,8 +142,6 @@ def run_stall_audit(
             node.start_process()
         cluster.wait_until_voting()
         cluster.dissolve_group()
-    except TimeoutError as error:
-        cluster.recorder.append_record("timeout", None, 0, {}, {"message": str(error)})
     read_results(cluster, workload)
     for node in customers:
         node.run_command("tickets", ["ticket", "list"])

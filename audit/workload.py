@@ -3,7 +3,7 @@
 import itertools
 import random
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from .cluster import Cluster
@@ -26,14 +26,21 @@ class Workload:
         self.requests: list[tuple[Node, Json]] = []
 
     def start_clients(self, node: Node) -> None:
-        payers = [
-            threading.Thread(target=self._send_payments, args=[node, f"n{node.index}t{number}"], daemon=True)
-            for number in range(PAYER_THREADS_PER_NODE)
-        ]
-        self._payer_threads += payers
-        for thread in payers:
-            thread.start()
+        for number in range(PAYER_THREADS_PER_NODE):
+            self.start_payer_thread(self._send_payments, node, f"n{node.index}t{number}")
         self.start_observers(node)
+
+    def start_payer_thread(self, target: Callable[..., None], *arguments: object) -> None:
+        """Starts a thread that `stop_payments` joins."""
+        self._payer_threads.append(thread := threading.Thread(target=target, args=arguments, daemon=True))
+        thread.start()
+
+    def submit_until_answered(self, node: Node, operation: str, path: str, request: Json) -> Json:
+        """Repeats `request` while its error is retryable and the workload runs."""
+        while (response := node.call_api(operation, path, request)).get("error", {}).get("retryable"):
+            if self._stopped.wait(RETRY_INTERVAL_SECONDS):
+                break
+        return response
 
     def start_observers(self, node: Node) -> None:
         streams = [threading.Thread(target=self._follow_stream, args=[node, s], daemon=True) for s in ("own", "all")]
@@ -112,13 +119,17 @@ class Workload:
                 node.call_api("balance", "/balance", {"earlier_length": status["log_head"]["length"]})
 
 
+def format_amount(minor_units: int) -> str:
+    return "{}.{:02}".format(*divmod(minor_units, 100))
+
+
 def submit_payment(node: Node, request: Json, generator: random.Random) -> Json:
     """Submits through the CLI in 5% of the calls, and otherwise through HTTP."""
     if generator.random() >= 0.05:
         wait_ms = 1000 if generator.random() < 0.1 else 0
         return node.call_api("submit", f"/submissions/{request['id']}?wait_ms={wait_ms}", request)
     transfer = request["body"]["transfer"]
-    amount = "{}.{:02}".format(*divmod(transfer["amount"], 100))
+    amount = format_amount(transfer["amount"])
     options = [f"--id={request['id']}", f"--memo={transfer['reference']}", "--timeout=1"]
     return node.run_command("submit", ["pay", transfer["payee"], amount, *options], request)
 
