@@ -1,0 +1,5 @@
+# Where the time goes
+
+**Questions that one machine cannot answer.** On a festival's crowded channels, is the slowest payment's time spent in the machines or on the radio?
+Does the fix of bug 1500 hold on real processes, with faults? One idle machine of 32 cores holds only one channel without overload.
+A run of six channels comes before the changes and after each large one. The last run has the largest size that the remaining machine time allows.
