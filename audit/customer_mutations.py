@@ -45,6 +45,7 @@ def pay_both_attempts(model: CustomerModel) -> None:
     first, *_, last = find_paid_reports(model)
     overlap = model.get_answers("overlap")[-1]
     overlap.node, overlap.request["next_id"] = first.record.node, last.id
+    overlap.start = overlap.end = model.calls_by_id[first.id][0].start
     overlap.response = {"id": first.id, "state": "pending"}
 
 

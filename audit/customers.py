@@ -19,7 +19,7 @@ from .workload import Workload, format_amount
 
 TICKET_VALUE = 100_000
 SMALL_TICKET_VALUE = 4_000
-TICKET_CAP = 15_000
+TICKET_CAP = 8_000
 SPARE_TICKET_COUNT = 20
 OPEN_PURCHASE_STATES = ("waiting", "unanswered")
 
