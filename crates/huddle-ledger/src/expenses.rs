@@ -154,12 +154,30 @@ impl Ledger {
         let (memo, guest_shares) = (split.request.memo.clone(), guest_shares.clone());
         let expense = OpenExpense { author, tag, memo, total: split.total, guest_shares, declined_shares: Vec::new() };
         self.state.v5_extension.expense_book.expenses.insert(position, expense);
+        self.apply_carried_cancellations(position);
     }
 
     /// Adds `entry`, which is the last record of the log.
     pub(crate) fn add_carried_entry(&mut self, sender: AccountId, entry: &CarriedEntry) {
         let position = self.state.log.length() - 1;
         self.state.v5_extension.expense_book.carried_entries.insert(position, (sender, entry.clone()));
+        let mut positions = self.state.v5_extension.expense_book.expenses.keys().copied();
+        if let Some(position) = positions.find(|&each| self.find_expense_origin(each) == Some(entry.origin)) {
+            self.apply_carried_cancellations(position);
+        }
+    }
+
+    /// Removes each carried cancellation of the open expense at `position`, and executes it as a `CancelRequest`. Its sender
+    /// saw the expense while that was pending and had no position, so either may be ordered first.
+    fn apply_carried_cancellations(&mut self, position: Position) {
+        let Some(origin) = self.find_expense_origin(position) else { return };
+        let cancellation = CarriedEntry { origin, action: CarriedAction::Cancel };
+        let entries = &mut self.state.v5_extension.expense_book.carried_entries;
+        for (_, (sender, _)) in Vec::from_iter(entries.extract_if(.., |_, (_, entry)| *entry == cancellation)) {
+            if self.get_account(sender).is_some_and(|account| self.check_cancellation(position, account).is_ok()) {
+                self.cancel_shares(position, sender);
+            }
+        }
     }
 
     /// Records that `sender` withdraws the expense at `position` or declines its share. Call it while the share is open.

@@ -90,6 +90,31 @@ test("three of five see each other's pending entries, continue, and count them o
   await waitForItem(benPage, "Your groups", "Camp", "Continued");
 });
 
+test("what is declined or withdrawn while it is pending does not count in the closing statement (bug 1691)", async (context) => {
+  // A larger roster could suspend the isolated voter.
+  const { Ann: ann, Ben: ben, Cleo: cleo } = await formGroup(context, ["Ann", "Ben", "Cleo"]);
+  const [annPage, benPage] = [await ann.openWallet(), await ben.openWallet()];
+  cleo.isIsolated = true;
+  for (const [memo, page, answer] of /** @type {const} */ ([
+    ["Taxi", benPage, "Withdraw"],
+    ["Tent", annPage, "Decline"],
+  ])) {
+    await clickButton(benPage, "Split");
+    await submitForm(benPage, { Amount: memo === "Taxi" ? "30" : "60", Memo: memo });
+    await selectTab(page, "Debts");
+    await clickButton(await waitForItem(page, "Expenses", memo, "Not final"), answer);
+    await submitForm(page);
+  }
+  await waitForItem(benPage, "Expenses", "Tent", "Declined: Ann 20.00 EUR");
+  cleo.isIsolated = false;
+  await selectTab(annPage, "Activity");
+  await waitForItem(annPage, "Activity", "Ben withdrew a request", "Taxi");
+  await ben.waitForStatus((status) => status.pending_count === 0);
+  await ann.runLine("dissolve");
+  await clickButton(benPage, "Closing statement");
+  assert.match(await (await waitForItem(benPage, "Who pays whom", "pay")).innerText(), /^Cleo pays you\s+20\.00 EUR/);
+});
+
 test("a member sees who is away, and learns what to do while the only host is", async (context) => {
   const { Ann: ann, Ben: ben } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev", "Eve"]);
   await ann.suspendVoter();

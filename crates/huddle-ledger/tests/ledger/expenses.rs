@@ -132,6 +132,31 @@ fn submit_carried(group: &mut TestGroup, sender: AccountId, entry: &CarriedEntry
     group.submit_operation(sender, Operation::Carried(Box::new(entry.clone())))
 }
 
+/// Bug 1691. `FOUNDER` has no share, so its cancellation has no effect.
+#[test]
+fn cancellation_of_a_pending_expense_closes_its_shares_in_either_order() {
+    let cases = [(ALICE, [0; 4], 0), (BOB, [0, 100, 0, -100], 1), (FOUNDER, [0, 200, -100, -100], 2)];
+    for (sender, expected_nets, expected_share_count) in cases {
+        for is_expense_first in [true, false] {
+            let mut group = create_kitty(0);
+            let author = group.get_account(ALICE).key;
+            let origin = EntryOrigin { group: *group.ledger.group(), author, tag: EntryTag::NONE };
+            let cancellation = Operation::Carried(Box::new(CarriedEntry { origin, action: CarriedAction::Cancel }));
+            let mut entries = [(sender, cancellation), (ALICE, create_expense(300, &[ALICE, BOB, CAROL], &[]))];
+            entries.rotate_left(is_expense_first.into());
+            entries.into_iter().for_each(|(account, operation)| group.submit_operation(account, operation).unwrap());
+
+            // A statement omits the carried entries.
+            let mut debts = GroupDebts::from_ledger(&group.ledger, &[]);
+            assert_eq!(debts.remove_carried_entries(), 0);
+            assert_eq!(list_nets(&Debts::sum_groups(&[debts])), expected_nets);
+            let shares = group.ledger.iter_open_requests().flat_map(|(_, open)| &open.request.shares);
+            assert_eq!(shares.count(), expected_share_count);
+            assert_every_snapshot_resumes(&group);
+        }
+    }
+}
+
 #[test]
 fn only_the_author_copies_an_entry_and_a_copy_changes_no_balance() {
     let (old, mut new) = (create_kitty(0), create_kitty(1));
