@@ -110,9 +110,9 @@ private suspend fun testKitty(network: Network) {
     assertEquals(annHead, zoeHead)
 }
 
-private fun runProgram(vararg command: String): String {
+private fun runProgram(vararg command: String, expectedStatus: Int = 0): String {
     val process = ProcessBuilder(*command).redirectError(ProcessBuilder.Redirect.INHERIT).start()
-    return process.inputStream.reader().readText().trim().also { assertEquals(0, process.waitFor()) }
+    return process.inputStream.reader().readText().trim().also { assertEquals(expectedStatus, process.waitFor()) }
 }
 
 private suspend fun testDebtsAndContinuation(network: Network) {
@@ -261,6 +261,53 @@ private suspend fun testTicketChoiceAndBlocking(network: Network, program: Strin
     assertEquals(emptyList(), group.listPendingSubmissions() + group.listFailedSubmissions())
 }
 
+private suspend fun testVendorBlocksAndStatement(network: Network, program: String) {
+    val keyFile = "${network.directory}/issuer.key"
+    val issuer = runProgram(program, "issuer", "create-key", keyFile)
+    fun runIssuer(vararg arguments: String): String = runProgram(program, "issuer", *arguments, "--key", keyFile)
+    fun writeFile(name: String, text: String): String = "${Files.writeString(network.directory.resolve(name), text)}"
+    val (vendorsPath, listPath) = listOf("vendors.csv", "blocks.bin").map(network.directory::resolve)
+    runIssuer("vendor", "--csv", writeFile("names.csv", "name\nTacos\n"), "--output", "$vendorsPath")
+    val (tillNode, customer) = listOf("till", "customer").map(network::openUdpNode)
+    val stall = tillNode.openStall(Files.readAllLines(vendorsPath).last().substringAfterLast(','))
+    val (valid, blocked, listed, blockedLater) = List(4) { customer.addTicket(runIssuer("ticket", "50")).key }
+
+    runIssuer("block-list", "--add", writeFile("stolen.csv", "ticket_key\n$listed\n"), "--output", "$listPath")
+    val blockList = Files.readAllBytes(listPath)
+    assertFails("invalid_argument") { tillNode.storeBlockList(blockList.copyOf(blockList.size - 1)) }
+    assertFails("invalid_argument") { customer.storeBlockList(blockList) }
+    tillNode.storeBlockList(blockList)
+    val order = runIssuer("block", blocked)
+    assertFails("invalid_argument") { tillNode.blockTicket(stall, "huddle-block:0") }
+    pollValue { tillNode.blockTicket(stall, order).takeIf { it } }
+
+    suspend fun payWithTicket(group: HuddleGroup, ticket: String): String? {
+        val id = UUID.randomUUID().toString()
+        val visit = customer.payStall(group.createStallCode(), "", id, 700u, "", ticket = ticket, isNewId = true)
+        return visit.waitForSubmission(id).reason
+    }
+    assertEquals(listOf(null, "ticket_blocked"), listOf(valid, blocked).map { payWithTicket(stall, it) })
+    assertEquals("ticket_blocked", payWithTicket(stall, listed))
+
+    stall.applyRequest(Request.Dissolve)
+    stall.waitForPhase(listOf(Phase.DISSOLVED))
+    val challenge = runProgram(program, "issuer", "challenge")
+    assertFails("invalid_argument") { tillNode.exportStatement(stall, "huddle-challenge:0") }
+    // `settle` exits with 3 unless the statement signs its challenge.
+    for ((signedChallenge, expectedStatus) in listOf(null to 3, challenge to 0)) {
+        val statement = pollValue { tillNode.exportStatement(stall, signedChallenge).takeIf { it.isClosed } }
+        assertEquals(700L, statement.balances.single().balance)
+        val options = arrayOf("--issuer", issuer, "--vendors", "$vendorsPath", "--challenge", challenge)
+        val path = writeFile("statement.json", statement.file)
+        check("7.00" in runProgram(program, "settle", path, *options, expectedStatus = expectedStatus))
+    }
+
+    // A block that is entered at a closed stall applies at the next one.
+    assertEquals(true, tillNode.blockTicket(stall, runIssuer("block", blockedLater)))
+    val nextStall = tillNode.reopenStall(stall)
+    assertEquals("ticket_blocked", payWithTicket(nextStall, blockedLater))
+}
+
 private suspend fun testTimeoutsAndDeletion(network: Network) {
     val founder = network.openHostedNode(0u)
     val group = founder.createGroup(getDefaultSettings().copy(currency = "JPY"))
@@ -361,6 +408,7 @@ fun main(arguments: Array<String>): Unit = runBlocking {
         "failover" to { testFailover(it, program) },
         "late_sale" to { testLateSale(it, program) },
         "ticket_choice_and_blocking" to { testTicketChoiceAndBlocking(it, program) },
+        "vendor_blocks_and_statement" to { testVendorBlocksAndStatement(it, program) },
         "timeouts_and_deletion" to { testTimeoutsAndDeletion(it) },
         "background_and_restart" to { testBackgroundAndRestart(it) },
         "throwing_sender" to { testThrowingSender(it) },
