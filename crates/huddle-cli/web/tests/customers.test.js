@@ -2,13 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { openStall, payCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
+import { MAX_QUERY_BYTES, openStall, payCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
 import { clickButton, pasteCode, readOrder, selectTab, submitForm, waitForItem } from "./harness.js";
 
 /** @import { Device } from "./devices.js" */
-
-/** A customer's datagram without a request is smaller, and one with a request is larger. */
-const MAX_HELLO_BYTES = 150;
 
 /**
  * Has `customer` sign a purchase of 5.00, and isolates `till` before it gets that.
@@ -16,7 +13,7 @@ const MAX_HELLO_BYTES = 150;
  * @returns {Promise<void>}
  */
 async function startUnansweredPurchase({ till, customer, code }) {
-  customer.maxSentBytes = MAX_HELLO_BYTES;
+  customer.maxSentBytes = MAX_QUERY_BYTES;
   await customer.runLine(`buy ${code} 5 --no-wait --lapse-after=600`);
   await waitUntil(async () => (await customer.runJson("purchases")).purchases[0].state === "unanswered");
   [till.isIsolated, customer.maxSentBytes] = [true, Infinity];

@@ -23,8 +23,8 @@ import {
 /** @import { Page } from "playwright-core" */
 
 const POLL_INTERVAL_MS = 200;
-/** A datagram with a clock query is smaller, and one with the three signatures of a purchase is larger. */
-const MAX_CLOCK_QUERY_BYTES = 190;
+/** A datagram with a `Hello` or a clock query has up to 90 bytes, and one with a signed purchase at least 170. */
+export const MAX_QUERY_BYTES = 150;
 
 export class Device {
   /** Whether its frames to and from the radio emulator are dropped. */
@@ -280,7 +280,7 @@ export async function showPriceCode(page, amount) {
 export async function startUnansweredPurchase(till, customer, code, amount) {
   await customer.runLine(`buy ${code} 1`);
   const ticketsBefore = await customer.runLine("ticket list");
-  customer.maxSentBytes = MAX_CLOCK_QUERY_BYTES;
+  customer.maxSentBytes = MAX_QUERY_BYTES;
   await customer.runLine(`buy ${code} ${amount} --no-wait --lapse-after=600`);
   await waitUntil(async () => (await customer.runLine("ticket list")) !== ticketsBefore);
   [till.isIsolated, customer.maxSentBytes] = [true, Infinity];
@@ -292,7 +292,10 @@ export async function startUnansweredPurchase(till, customer, code, amount) {
  */
 export async function waitUntil(isSatisfied) {
   const signal = AbortSignal.timeout(TIMEOUT_MS);
-  while (!(await isSatisfied())) await setTimeout(POLL_INTERVAL_MS, undefined, { signal });
+  while (!(await isSatisfied())) {
+    if (signal.aborted) throw new Error(`the condition is false after ${TIMEOUT_MS} ms: ${isSatisfied}`);
+    await setTimeout(POLL_INTERVAL_MS);
+  }
 }
 
 /**

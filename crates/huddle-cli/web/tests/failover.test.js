@@ -2,7 +2,15 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { openStall, payCode, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
+import {
+  MAX_QUERY_BYTES,
+  openStall,
+  payCode,
+  showPriceCode,
+  waitForDialogText,
+  waitForText,
+  waitUntil,
+} from "./devices.js";
 import { clickButton, pasteCode, readOrder, selectTab, submitForm, waitForItem } from "./harness.js";
 
 /** @import { TestContext } from "node:test" */
@@ -93,7 +101,7 @@ test("a payment that waits for a lost till is named at the vendor's new stall, w
 
 test("a signed payment to a lost till is not shown as paid, and paying again needs consent", async (context) => {
   const { till, staff, customer, code } = await openStallWithStaff(context);
-  customer.maxSentBytes = 150;
+  customer.maxSentBytes = MAX_QUERY_BYTES;
   await customer.runLine(`buy ${code} 6 --no-wait --lapse-after=600`);
   await waitUntil(async () => (await customer.runJson("purchases")).purchases[0].state === "unanswered");
   await till.killNode();

@@ -4,12 +4,33 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { openStall, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
-import { clickButton, readOrder, saveScreenshot, submitForm, waitForItem } from "./harness.js";
+import { clickButton, readOrder, saveScreenshot, submitForm, TIMEOUT_MS, waitForItem } from "./harness.js";
 
 /** @import { TestContext } from "node:test" */
+/** @import { Device } from "./devices.js" */
 
 const LAPSE_AFTER_S = 5;
+/** The group's clock is truncated to seconds, and so is the time by which the seller extrapolates it. */
+const CLOCK_ROUNDING_S = 3;
 const REFUND_DELAY_MS = 300_000;
+
+/**
+ * Pays 9.00. A purchase that lapses pays nothing and is repeated, because a loaded machine can exceed `LAPSE_AFTER_S`.
+ * @param {Device} customer
+ * @param {string} priceCode
+ * @returns {Promise<void>}
+ */
+function payBeforeDeadline(customer, priceCode) {
+  return waitUntil(() =>
+    customer.runLine(`buy ${priceCode} 9 --lapse-after=${LAPSE_AFTER_S} --json`).then(
+      () => true,
+      (error) => {
+        if (!/"reason": ?"lapsed"/.test(error.stdout)) throw error;
+        return false;
+      },
+    ),
+  );
+}
 
 /**
  * A second staff device shows a price code of 9.00, and is out of range from before its payment until after its deadline.
@@ -18,12 +39,15 @@ const REFUND_DELAY_MS = 300_000;
 async function createLateSale(context) {
   const { till, customer, addDevice } = await openStall(context);
   const seller = await addDevice();
+  const joinStartMs = performance.now();
   await seller.runLine(`join ${await till.runLine("invite")} --name=Sam`);
+  // The seller reads the group's clock from a block of its join, which can be this old when it executes.
+  const maxClockLagMs = performance.now() - joinStartMs;
   const page = await seller.openWallet();
   const priceCode = await showPriceCode(page, "9");
   seller.isIsolated = true;
-  await customer.runLine(`buy ${priceCode} 9 --lapse-after=${LAPSE_AFTER_S}`);
-  await setTimeout((LAPSE_AFTER_S + 3) * 1000);
+  await payBeforeDeadline(customer, priceCode);
+  await setTimeout((LAPSE_AFTER_S + CLOCK_ROUNDING_S) * 1000 + maxClockLagMs);
   seller.isIsolated = false;
   await waitForDialogText(page, "Late, do not serve");
   assert.equal(await page.locator(".order.final").count(), 0);
@@ -31,7 +55,24 @@ async function createLateSale(context) {
 }
 
 /**
- * @param {import("./devices.js").Device} customer
+ * Like `createLateSale`. A seller whose process was stopped only warns, so a stall is replaced if its seller has recorded
+ * such a pause and refunds nothing.
+ * @param {TestContext} context
+ * @returns {ReturnType<typeof createLateSale>}
+ */
+async function createLateSaleOfRunningSeller(context) {
+  for (const signal = AbortSignal.timeout(5 * TIMEOUT_MS); ; signal.throwIfAborted()) {
+    const stall = await createLateSale(context);
+    const groupPath = `/v1/groups/${(await stall.seller.runJson("status")).group_id}`;
+    const [sale] = await (await stall.seller.callApi("GET", `${groupPath}/late-sales`)).json();
+    const { counters } = await (await stall.seller.callApi("GET", `${groupPath}/metrics`)).json();
+    if (sale.late_sale.is_refund_automatic || !counters.engine_long_pauses) return stall;
+    context.diagnostic("the seller was paused, so the stall is replaced");
+  }
+}
+
+/**
+ * @param {Device} customer
  * @returns {Promise<boolean>} Whether its ticket has its whole value after it has asked the stall for refunds.
  */
 async function isRefundedInFull(customer) {
@@ -40,7 +81,7 @@ async function isRefundedInFull(customer) {
 }
 
 test("the seller refunds a late sale five minutes after it has displayed the warning", async (context) => {
-  const { till, seller, customer, page } = await createLateSale(context);
+  const { till, seller, customer, page } = await createLateSaleOfRunningSeller(context);
   await waitForDialogText(page, "This device refunds it at");
   await saveScreenshot(page, "late-sale");
   assert.match(await seller.runLine("stall late"), /LATE, do not serve.*9\.00 EUR\s+refund at/s);

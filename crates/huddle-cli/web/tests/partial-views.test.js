@@ -205,7 +205,7 @@ for (const isOwnIssuer of [true, false]) {
 test("a payment to a name is rejected if a namesake joined unseen, and the form then shows account ids", async (context) => {
   const transport = await startRadio("--loss=0");
   const { Ann, Cy } = await formGroup(context, ["Ann", "Ben", "Cy", "Di", "Ed"], transport);
-  await Cy.runLine("sleep");
+  await Cy.suspendVoter();
   await (await Device.createDevice(context, transport)).runLine(`join ${await Ann.runLine("invite")} --name=Ben`);
   const page = await Cy.openWallet();
   await sendPayment(page, { payee: "Ben", amount: "5", memo: "" });

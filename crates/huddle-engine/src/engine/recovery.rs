@@ -87,6 +87,7 @@ impl Engine {
         self.has_input = true;
         self.arrivals.skip_buffered_datagrams(self.now);
         if matches!(pause, Pause::Long) {
+            self.increment_counter("long_pauses");
             with_context!(self, |context| self.freshness.expire_proof(context));
         }
         self.start_catch_up();
