@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use huddle_types::{
     Account, IndexEntry, IndexedSale, LogRecord, PaymentSource, SaleId, SaleRequest, SourceFingerprint, SourceGrant,
-    codec,
+    codec, verify_in_batch,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{As, base64::Base64};
@@ -15,6 +15,9 @@ use serde_with::{As, base64::Base64};
 use crate::audit::Auditor;
 use crate::execution::ensure;
 use crate::{AuditError, ProofError, SalesIndex};
+
+/// How many requests have their signatures checked together. A longer batch is hardly cheaper per signature.
+const BATCH_REQUEST_COUNT: usize = 256;
 
 /// Both lists are in the binary encoding, which takes a fraction of their JSON.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,10 +77,14 @@ impl StatementSales {
         accounts: &[&Account],
     ) -> Result<VerifiedSales, ProofError> {
         let mut sales = VerifiedSales { index, ..VerifiedSales::default() };
-        for request in iter_decoded::<SaleRequest>(&self.requests) {
-            let request = request?;
-            ensure(request.verify_signatures(auditor.genesis, &auditor.group, auditor.verifier), AuditError::Sale)?;
-            sales.insert_request(auditor, request)?;
+        let mut requests = iter_decoded::<SaleRequest>(&self.requests).peekable();
+        while requests.peek().is_some() {
+            let batch = requests.by_ref().take(BATCH_REQUEST_COUNT).collect::<Result<Vec<_>, _>>()?;
+            let are_signed = verify_in_batch(auditor.verifier, |verifier| {
+                batch.iter().all(|request| request.verify_signatures(auditor.genesis, &auditor.group, verifier))
+            });
+            ensure(are_signed, AuditError::Sale)?;
+            batch.into_iter().try_for_each(|request| sales.insert_request(auditor, request))?;
         }
         // Their execution has verified these.
         for request in tail_records.iter().filter_map(find_applied_request) {
@@ -155,8 +162,9 @@ impl VerifiedSales {
 
 #[cfg(test)]
 mod tests {
-    use huddle_types::{DirectVerifier, IndexEntry, IndexedSale, SaleId};
+    use huddle_types::{DirectVerifier, DrawAuthorization, IndexEntry, IndexedSale, RecordBody, SaleId};
 
+    use super::BATCH_REQUEST_COUNT;
     use crate::sale_testing::{TestSource, create_stall_genesis};
     use crate::sales::{SalesSummary, TAKINGS};
     use crate::testing::TestGroup;
@@ -199,6 +207,27 @@ mod tests {
         ];
         for (index, forge) in forgeries.into_iter().enumerate() {
             assert!(matches!(verify_forged_index(forge), Err(ProofError::Audit(AuditError::Sale))), "forgery {index}");
+        }
+    }
+
+    #[test]
+    fn invalid_signature_in_any_batch_refuses_the_statement() {
+        let mut group = TestGroup::new(create_stall_genesis(0, 0));
+        let sell_ticket = |index| group.sell(&TestSource::issue_ticket(index as u64, 1000), 0..600).0 as usize;
+        let positions = Vec::from_iter((0..=BATCH_REQUEST_COUNT).map(sell_ticket));
+        group.export_sales_statement(..).verify(&DirectVerifier).unwrap();
+        let forgeries: [fn(&mut DrawAuthorization); 2] =
+            [|each| each.signature.0[0] ^= 1, |each| each.grant.as_mut().unwrap().signature.0[32] ^= 1];
+        for index in [0, BATCH_REQUEST_COUNT - 1, BATCH_REQUEST_COUNT] {
+            for forge in forgeries {
+                let mut statement = group.export_sales_statement(..0);
+                let mut records = group.log.clone();
+                let RecordBody::Sale(sale) = &mut records[positions[index]].body else { panic!("expected a sale") };
+                forge(&mut sale.request.authorizations[0]);
+                statement.add_sale_requests(&records);
+                let result = statement.verify(&DirectVerifier).map(drop);
+                assert!(matches!(result, Err(ProofError::Audit(AuditError::Sale))), "request {index}: {result:?}");
+            }
         }
     }
 

@@ -40,6 +40,7 @@ mod time;
 mod transport;
 mod typed_amount;
 mod vendor;
+mod verifiers;
 
 pub use abridged::AbridgedPurchases;
 pub use account::{
@@ -90,3 +91,4 @@ pub use time::{Instant, TimestampMs};
 pub use transport::{BeaconSchedule, ChannelEstimate, DEVICE_FRAME_BYTE, Destination, Medium, PeerId, Transmit};
 pub use typed_amount::{AmountError, InvalidAmount};
 pub use vendor::{PaymentCode, Price, VendorIdentity, VendorProof};
+pub use verifiers::{MemoizingVerifier, verify_in_batch};

@@ -11,7 +11,7 @@ use huddle_engine::{Phase, Request, StatementView};
 use huddle_ledger::{
     HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
 };
-use huddle_types::{Challenge, DirectVerifier, Hash};
+use huddle_types::{Challenge, DirectVerifier, Hash, MemoizingVerifier, Verifier};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
@@ -106,12 +106,16 @@ fn is_issuer_file(content: &[u8]) -> bool {
 
 /// Fails if `path` holds an issuer's file, a proof for which `is_covered` is false, or one that this build cannot
 /// evaluate. That may be its only copy, since the store can have been restored, damaged or deleted since.
-fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> bool) -> Result<()> {
+fn check_replaceable(
+    path: &Path,
+    verifier: &dyn Verifier,
+    is_covered: impl FnOnce(&VerifiedProof) -> bool,
+) -> Result<()> {
     if !path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES) {
         return Ok(());
     }
     let content = read_file(path)?;
-    let cause = match verify_proof_file(&content, None, &DirectVerifier) {
+    let cause = match verify_proof_file(&content, None, verifier) {
         Ok(old) if !is_covered(&old) => format!("a proof that the new file does not cover ({old})"),
         Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => {
             format!("a proof that cannot be compared ({error})")
@@ -125,10 +129,19 @@ fn check_replaceable(path: &Path, is_covered: impl FnOnce(&VerifiedProof) -> boo
 /// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which
 /// is then kept at the returned path if it is not covered.
 pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
+    write_proof_file_with_verifier(path, content, &MemoizingVerifier::default())
+}
+
+/// Like [`write_proof_file`], with a `verifier` that may have checked `content` already.
+pub fn write_proof_file_with_verifier(
+    path: &Path,
+    content: &str,
+    verifier: &MemoizingVerifier,
+) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory(path);
     let mut needs_copy = false;
-    check_replaceable(path, |old| {
-        let Ok(new) = verify_proof_file(content.as_bytes(), None, &DirectVerifier) else { return false };
+    check_replaceable(path, verifier, |old| {
+        let Ok(new) = verify_proof_file(content.as_bytes(), None, verifier) else { return false };
         needs_copy = !covers_proof(&new, old);
         !needs_copy || [&new, old].iter().all(|proof| matches!(proof, Proof::Receipt(_) | Proof::SaleReceipt(_)))
     })?;
@@ -270,7 +283,7 @@ impl ExportCommand {
             format: self.format.unwrap_or(default_format),
         };
         if let Some(path) = &self.output_file {
-            check_replaceable(path, |_| false)?;
+            check_replaceable(path, &DirectVerifier, |_| false)?;
         }
         let mut response = context.connect_group().await?.client.export_entries(query).await?;
         let is_current = response.headers().get(IS_CURRENT_HEADER).is_none_or(|value| value == "true");
@@ -297,7 +310,7 @@ impl ExportCommand {
         if let Some((file, path)) = file.zip(self.output_file.as_ref()) {
             // Another command may have saved a proof during the download.
             let _lock = lock_parent_directory(path);
-            check_replaceable(path, |_| false)?;
+            check_replaceable(path, &DirectVerifier, |_| false)?;
             file.commit()?;
         }
         if let Some(path) = self.output_file.filter(|_| context.output.is_json) {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_settlement::Vendor;
-use huddle_types::{AccountId, Challenge, DirectVerifier, GroupId, PublicKey};
+use huddle_types::{AccountId, Challenge, GroupId, MemoizingVerifier, PublicKey};
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -14,7 +14,7 @@ use crate::command::files::{build_hashed_file_name, create_directory, lock_paren
 use crate::command::format::format_table;
 use crate::command::issuer::parse_id;
 use crate::command::settle::staleness::format_age;
-use crate::command::statement::write_proof_file;
+use crate::command::statement::write_proof_file_with_verifier;
 use crate::spreadsheet::{encode_sheet, escape_text};
 
 const FILE_NAME: &str = "collected.csv";
@@ -135,7 +135,8 @@ impl Register {
 
     /// Saves `file` if it is a statement of one of the issuer's stalls. Only an error in writing is returned.
     pub fn add_statement(&mut self, file: &str, missing_block_count: usize) -> Result<()> {
-        let statement = match verify_proof_file(file.as_bytes(), None, &DirectVerifier) {
+        let verifier = MemoizingVerifier::default();
+        let statement = match verify_proof_file(file.as_bytes(), None, &verifier) {
             Ok(Proof::Statement(statement)) if statement.genesis().issuer == self.issuer => statement,
             result => {
                 let cause = result.map_or_else(|error| error.to_string(), |proof| proof.to_string());
@@ -146,7 +147,7 @@ impl Register {
         let exporter = statement.get_exporter().map(|key| format!("{key:.16}")).unwrap_or_default();
         let stem = format!("{:.16}-{exporter}", statement.group());
         // A restored device may send less than it did before, and both files are evidence.
-        if write_proof_file(&self.directory.join(format!("{stem}.json")), file).is_err() {
+        if write_proof_file_with_verifier(&self.directory.join(format!("{stem}.json")), file, &verifier).is_err() {
             write_file(&self.directory.join(build_hashed_file_name(&stem, file)), file)?;
         }
         let row = StallRow::from_statement(&statement, missing_block_count);
