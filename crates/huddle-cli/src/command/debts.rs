@@ -1,5 +1,7 @@
 //! Commands that show who owes whom, and that continue a kitty in a new group.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -192,7 +194,12 @@ fn describe_scope(view: &DebtsView) -> Vec<String> {
 
 /// Returns every section of `view` that is not empty.
 pub fn describe_debts(currency: &Currency, view: &DebtsView) -> String {
-    let format_name = |party| format_party(view, party);
+    // `format_party` compares a name with every other one, and each party appears in many rows.
+    let names = RefCell::new(HashMap::new());
+    let format_name = |party: &PartyLabel| {
+        let key = (party.key, party.name.clone());
+        names.borrow_mut().entry(key).or_insert_with(|| format_party(view, party)).clone()
+    };
     let payments = (view.payments.iter())
         .map(|each| [format_name(&each.payer), format_name(&each.payee), currency.format_money(each.amount)]);
     let positions = view.positions.iter().filter(|each| each.signed != 0 || each.unsigned_shares != 0).map(|each| {
@@ -202,7 +209,7 @@ pub fn describe_debts(currency: &Currency, view: &DebtsView) -> String {
     });
     let shares = view.expenses.iter().flat_map(|expense| {
         let format_share = move |share: &ExpenseShareView, state: &str| {
-            let (debtor, author) = (format_party(view, &share.debtor), format_party(view, &expense.author));
+            let (debtor, author) = (format_name(&share.debtor), format_name(&expense.author));
             let amount = currency.format_money(share.amount);
             [expense.id.clone(), debtor, author, amount, state.to_owned(), expense.reference.clone()]
         };
