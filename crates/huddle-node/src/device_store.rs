@@ -11,6 +11,7 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -55,6 +56,14 @@ fn lock_state_directory(state_directory: &Path) -> Result<File> {
     result.map(|()| file).with_path(&path)
 }
 
+/// Removes the rows that both files hold, which are usually all. Merging such a row changes neither file.
+fn remove_common_rows(rows: &mut Vec<Row>, exported_rows: &mut Vec<Row>) {
+    let exported_by_key = HashMap::<_, _>::from_iter(exported_rows.iter().map(|row| (row.encode_key(), row)));
+    let is_common = |row: &mut Row| exported_by_key.get(&row.encode_key()).is_some_and(|&exported| exported == row);
+    let common_keys = HashSet::<_>::from_iter(rows.extract_if(.., is_common).map(|row| row.encode_key()));
+    exported_rows.retain(|row| !common_keys.contains(&row.encode_key()));
+}
+
 impl DeviceStore {
     /// Opens the store in the key's `state_directory`, and merges it with the export in `data_directory`. No fault of
     /// either file fails this call.
@@ -71,8 +80,10 @@ impl DeviceStore {
                 (Err(error.to_string()), Vec::new())
             }
         };
-        let (mut export, exported_rows) = Replica::open_export(data_directory.join(EXPORT_FILE_NAME));
-        let (mut tables, mut exported_tables) = (Tables::from_rows(&rows), Tables::from_rows(&exported_rows));
+        let (mut export, mut exported_rows) = Replica::open_export(data_directory.join(EXPORT_FILE_NAME));
+        let mut tables = Tables::from_rows(&rows);
+        remove_common_rows(&mut rows, &mut exported_rows);
+        let mut exported_tables = Tables::from_rows(&exported_rows);
         let imported_rows = tables.import_rows(exported_rows);
         if let Ok(primary) = &mut primary {
             primary.queue_rows(&imported_rows);
