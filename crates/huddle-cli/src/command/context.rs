@@ -93,11 +93,20 @@ impl Context {
         GroupContext::new(self, &self.connect_node()?, status)
     }
 
+    /// Returns the visited stall whose whole id is `--group`, without reading the others.
+    async fn find_visit_by_id(&self, client: &Client) -> Option<Status> {
+        let group_id = self.group.as_deref()?.parse().ok()?;
+        client.select_group(group_id).get_status().await.ok().filter(|status| status.is_visit)
+    }
+
     pub async fn connect_group(&self) -> Result<GroupContext> {
         let client = self.connect_node()?;
         let (mut list, selector) = (client.list_stored_groups().await?, self.group.as_deref());
         if may_select_visit(&list, selector) {
-            list = client.list_groups().await?;
+            match self.find_visit_by_id(&client).await {
+                Some(status) => list.groups.push(status),
+                None => list = client.list_groups().await?,
+            }
         }
         let mut group = GroupContext::new(self, &client, select_group(&list, selector)?.clone())?;
         group.is_selection_implicit = !is_selected_by_id(group.status.group_id, selector);

@@ -98,7 +98,6 @@ pub async fn fetch_refunds(group: &GroupContext) -> huddle_api::Result<bool> {
 
 /// Runs `wake` at the visited stall `group`.
 pub async fn refresh_visit(group: &GroupContext, wait: WaitOptions) -> Result<()> {
-    group.client.wake().await?;
     let wait_for_answers = async {
         loop {
             let is_refreshed = fetch_refunds(group).await?;
@@ -114,7 +113,8 @@ pub async fn refresh_visit(group: &GroupContext, wait: WaitOptions) -> Result<()
             group.output.print_value(&status, "This device has all its results and refunds from the stall.")
         }
         None => {
-            let status = group.client.get_status().await?;
+            // Without a wait, nothing has asked the stall yet. A query before `fetch_refunds` would delay that one's answer.
+            let status = group.client.wake().await?;
             wait.report_pending(group, &status, &status, "Pending: the stall has not answered.".to_owned())
         }
     }

@@ -55,10 +55,14 @@ async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Statu
 
 /// Waits until the visited stall `group` has told its refunds. Fails with `not_caught_up` after 3 s.
 async fn refresh_visit(group: &Group) -> ApiResult<()> {
+    let mut changes = group.watch_changes();
     group.wake()?;
     loop {
         match group.get_balance()? {
-            balance if balance.is_refreshing => tokio::time::sleep(BARRIER_POLL_INTERVAL).await,
+            // The node sends a notification for the stall's answer, and none for the timeout.
+            balance if balance.is_refreshing => {
+                _ = tokio::time::timeout(BARRIER_POLL_INTERVAL, changes.changed()).await
+            }
             balance if balance.is_current => return Ok(()),
             _ => return Err(huddle_node::Error::from(huddle_engine::Error::NotCaughtUp).into()),
         }
