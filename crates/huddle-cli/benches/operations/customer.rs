@@ -1,24 +1,30 @@
 //! A customer without a ledger: when it is new, after `PURCHASE_COUNT` purchases at one stall, and after `STALL_COUNT` stalls.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use huddle_api::StallPayment;
-use huddle_engine::ScannedCode;
+use huddle_engine::{PageQuery, Request, ScannedCode};
 use huddle_node::{Group, Node, PurchaseOptions};
 use huddle_types::{BearerTicket, Currency, Hash, KeySeed};
 use reqwest::Method;
 
-use crate::common::{Network, Phone};
+use crate::common::{Network, Phone, run_with_timeout};
 use crate::customer_load::get_issuer;
 use crate::devices::{
-    generate_id, get_applied_position, issue_vendor, open_node, restart_as_process, start_lossless_network,
-    wait_until_applied,
+    apply_request, generate_id, get_applied_position, issue_vendor, open_node, restart_as_process,
+    start_lossless_network, wait_until_applied,
 };
-use crate::timing::{REPETITION_COUNT, print_header, read_size, time_call, time_command, time_operation, time_request};
+use crate::timing::{
+    REPETITION_COUNT, print_header, read_size, time_call, time_command, time_delayed_operation, time_operation,
+    time_request,
+};
 
 const CONCURRENT_PURCHASE_COUNT: usize = 16;
 const PAGE_LIMIT: usize = 20;
+/// Exceeds the 400 ms after an answer during which a customer ignores the answer to the same query.
+const REFRESH_DELAY: Duration = Duration::from_millis(500);
 
 /// Pays one minor unit, and waits until that is final.
 pub async fn complete_purchase(customer: &Node, code: &ScannedCode) -> u64 {
@@ -60,8 +66,27 @@ async fn time_embedded_customer(customer: &Node, code: &ScannedCode, ticket: &st
     time_call("Node::list_visited_stalls, get_status", list_statuses).await;
     time_call("Node::export_sale_receipts", || customer.export_sale_receipts(true)).await;
     let visit = customer.get_group(code.get_genesis().compute_group_id()).unwrap();
-    time_operation("Group::wake, until refreshed", REPETITION_COUNT, async || fetch_refunds(customer, &visit).await)
-        .await;
+    let refresh_visit = async || fetch_refunds(customer, &visit).await;
+    time_delayed_operation("Group::wake, until refreshed", REPETITION_COUNT, REFRESH_DELAY, refresh_visit).await;
+}
+
+/// The customer searches its purchases at `stall` for a refund, newest first.
+async fn time_refund_discovery(customer: &Node, stall: &Group) {
+    let (visit, mut changes) = (customer.get_group(stall.get_id()).unwrap(), customer.watch_purchases());
+    let get_spendable = || customer.get_customer_summary().unwrap().balances[0].spendable;
+    for (age, cursor, is_descending) in [("newest", u64::MAX, true), ("oldest", 0, false)] {
+        let position = visit.read_history(PageQuery { cursor, limit: 1, is_descending }).unwrap().entries[0].position;
+        apply_request(stall, Request::Refund { position, amount: None, reference: String::new() }).await;
+        let initial_spendable = get_spendable();
+        let wait_for_refund = async || {
+            visit.wake().unwrap();
+            while get_spendable() == initial_spendable {
+                run_with_timeout(changes.changed()).await.unwrap();
+            }
+        };
+        let name = format!("Group::wake, until it has the refund of the {age} purchase");
+        time_delayed_operation(&name, 1, REFRESH_DELAY, wait_for_refund).await;
+    }
 }
 
 async fn time_customer_process(customer: &Phone, code: &ScannedCode, ticket: &str) {
@@ -87,10 +112,15 @@ async fn time_customer_process(customer: &Phone, code: &ScannedCode, ticket: &st
     for path in ["/v1/customer", &format!("/v1/purchases?limit={PAGE_LIMIT}"), "/v1/groups", "/v1/ticket-evidence"] {
         time_request(&format!("GET {path}"), || client.build_request(Method::GET, path)).await;
     }
-    time_request("GET …/balance?barrier=true", || visit.build_request(Method::GET, "/balance?barrier=true")).await;
-    let visit_commands = ["status", "wake", "history"].map(|name| format!("{name} --group {group_id}"));
-    let commands = [&format!("ticket add {ticket}"), &format!("buy {code} 0.01"), "ticket list", "purchases", "groups"];
-    for command in commands.into_iter().chain(visit_commands.iter().map(String::as_str)) {
+    let refresh_visit = async || visit.list_accounts_after_barrier().await.unwrap();
+    time_delayed_operation("GET …/accounts?barrier=true", REPETITION_COUNT, REFRESH_DELAY, refresh_visit).await;
+    for command in ["wake", "history"] {
+        let run_command = async || customer.run_text(&[command, "--group", &group_id.to_string()]).await;
+        time_delayed_operation(&format!("huddle {command} --group …"), REPETITION_COUNT, REFRESH_DELAY, run_command)
+            .await;
+    }
+    let commands = [format!("ticket add {ticket}"), format!("buy {code} 0.01"), format!("status --group {group_id}")];
+    for command in commands.iter().map(String::as_str).chain(["ticket list", "purchases", "groups"]) {
         time_command(customer, REPETITION_COUNT, command).await;
     }
 }
@@ -113,6 +143,7 @@ pub async fn time_customer() {
 
         print_header(&format!("After {purchase_count} purchases at this stall, and {stall_count} other stalls"));
         time_embedded_customer(&customer, &code, &ticket).await;
+        time_refund_discovery(&customer, &stall).await;
         time_customer_process(&restart_as_process(&network, name, customer).await, &code, &ticket).await;
     }
 }

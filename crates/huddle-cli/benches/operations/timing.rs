@@ -1,6 +1,6 @@
 //! Prints the durations of operations as the rows of a Markdown table.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use reqwest::RequestBuilder;
 
@@ -20,9 +20,20 @@ pub fn print_header(title: &str) {
 }
 
 /// Prints the minimum, median and maximum duration of `operation`. Other load on the machine affects the minimum least.
-pub async fn time_operation<T>(name: &str, repetition_count: usize, mut operation: impl AsyncFnMut() -> T) {
+pub async fn time_operation<T>(name: &str, repetition_count: usize, operation: impl AsyncFnMut() -> T) {
+    time_delayed_operation(name, repetition_count, Duration::ZERO, operation).await;
+}
+
+/// Like [`time_operation`], with an untimed `delay` before each repetition.
+pub async fn time_delayed_operation<T>(
+    name: &str,
+    repetition_count: usize,
+    delay: Duration,
+    mut operation: impl AsyncFnMut() -> T,
+) {
     let mut durations = Vec::new();
     for _ in 0..repetition_count {
+        std::thread::sleep(delay);
         let started_at = Instant::now();
         let output = operation().await;
         durations.push(started_at.elapsed());
