@@ -45,6 +45,11 @@ pub(crate) fn get_group_hint(datagram: &[u8]) -> u8 {
     datagram.first().map_or(0, |header| header & GROUP_HINT_MASK)
 }
 
+/// Returns whether `datagram` is the bare gossip frame of a turn, which needs no key to tell.
+pub(crate) fn is_turn(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|header| header & PACKET_FLAG == 0)
+}
+
 /// Returns the low five bits of the first byte of the datagrams of the group with `group_key`.
 pub fn compute_group_hint(group_key: &GroupKey) -> u8 {
     blake3::derive_key("huddle link v1 hint", &group_key.0)[0] % PROBE_HINT

@@ -25,7 +25,7 @@ pub const GUARANTEED_FRACTION: f64 = 0.25;
 const MAX_SYNC_FRACTION: f64 = 0.5;
 const SPARE_MEMBER_COUNT: usize = 6;
 /// Up to this roster size a checkpoint is a few symbols, and most syncs are customers', which start no further checkpoint.
-const MAX_SMALL_VOTER_COUNT: usize = 8;
+pub(super) const MAX_SMALL_VOTER_COUNT: usize = 8;
 /// About what [`GUARANTEED_FRACTION`] gives a group that is alone on a channel of 1 Mbit/s, in symbols per second.
 const LONE_GROUP_GUARANTEE: Traffic = Traffic { frame_count: 24.0, bytes: 19_200.0 };
 /// Over several hops the roster does not tell how many members out of range join or sync. The middle of three hops hears two

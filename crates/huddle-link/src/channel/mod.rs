@@ -41,7 +41,7 @@ use train::{MAX_PROBE_COUNT, MIN_PROBE_COUNT, TrainReceiver, TrainSample};
 use crate::api::{TrafficClass, TurnLoss};
 use crate::peer_table::PeerTable;
 use crate::scheduler::Scheduler;
-use crate::seal::{CUSTOMER_HINT, SEAL_OVERHEAD_BYTES, get_group_hint};
+use crate::seal::{CUSTOMER_HINT, SEAL_OVERHEAD_BYTES, get_group_hint, is_turn};
 
 /// The mean number of gossip frames per train, indexed by the number of samples held.
 const FRAMES_PER_TRAIN: [u32; 7] = [50, 100, 250, 600, 1500, 4000, 10_000];
@@ -103,7 +103,7 @@ const SLOWDOWN_DOUBLING_TIME: Duration = Duration::from_secs(120);
 /// Collisions make the fit overstate the overhead and understate the cost of a byte, so long datagrams are charged as if the
 /// overhead were at most this.
 const MAX_CHARGED_OVERHEAD_BYTES: f64 = 120.0;
-/// Bounds the rate of datagrams on a fast channel. Each wakes every member, and an access point holds only about 128 until
+/// Bounds a group's rate of datagrams on a fast channel. Each wakes every member, and an access point holds only about 128 until
 /// its next beacon.
 const MIN_CHARGED_AIRTIME_S: f64 = 0.0015;
 /// The part of the total rate that each unit of collided turns takes off.
@@ -342,7 +342,8 @@ impl ChannelEstimator {
         match get_group_hint(datagram) {
             CUSTOMER_HINT => self.load.customers.record_traffic(traffic),
             hint => {
-                self.load.other_groups.record_airtime(now, peer, hint, self.pooled_model.compute_airtime_s(traffic))
+                let airtime_s = self.pooled_model.compute_airtime_s(traffic);
+                self.load.other_groups.record_airtime(now, peer, hint, is_turn(datagram), airtime_s)
             }
         }
     }
@@ -376,8 +377,13 @@ impl ChannelEstimator {
             (self.get_mean_frame(), self.pooled_model.overhead_bytes.min(MAX_CHARGED_OVERHEAD_BYTES));
         let model = AirtimeModel::from_airtime(frame, self.pooled_model.compute_airtime_s(frame), overhead_bytes);
         let airtime_s = model.compute_airtime_s(traffic).max(self.pooled_model.compute_airtime_s(traffic));
-        let min_airtime_s =
-            if self.medium == Medium::Broadcast { MIN_CHARGED_AIRTIME_S * traffic.frame_count } else { 0.0 };
+        // The least airtime bounds this group's datagrams per second, so it shrinks with the rates that it is charged to.
+        // All groups share an access point's buffer.
+        let own_fraction = if self.beacon.is_detected() { 1.0 } else { 1.0 - self.load.foreign_fraction };
+        let min_airtime_s = match self.medium {
+            Medium::Broadcast => MIN_CHARGED_AIRTIME_S * own_fraction * traffic.frame_count,
+            _ => 0.0,
+        };
         // Behind an access point each datagram crosses the air twice, and trains measure only its burst.
         let copy_count = if self.beacon.is_detected() { 2.0 } else { 1.0 };
         (copy_count * self.slowdown * airtime_s).max(min_airtime_s)

@@ -3,17 +3,21 @@
 //! A fluid server works off each group's overheard datagrams, at rates in proportion to the groups' sizes. This group's
 //! fraction is what it would get there if it always had something to send. So a group gets all that the others leave, as soon
 //! as they leave it, and busy groups have equal periods.
+//!
+//! Collisions hide datagrams at once, and show in the delivery ratio only seconds later. Airtime that they seem to free would
+//! be claimed by every group, so overheard turns count as more than they are.
 
 use std::collections::BTreeMap;
 
 use huddle_types::{Instant, PeerId};
 
+use super::MIN_DELIVERY_RATIO;
+use super::load::MAX_SMALL_VOTER_COUNT;
 use crate::peer_table::PeerTable;
 
-/// A backlogged group's airtime counts this many times, so that a group which uses nearly all of its part keeps all of it.
-const DEMAND_FACTOR: f64 = 1.2;
-/// The same for any other group. The bursts of many quiet groups rarely coincide, and a slowed one takes more frames.
-const BURST_FACTOR: f64 = 0.8;
+/// A turn's airtime counts this many times. A group that takes turns fills whatever part it gets, so it keeps that part
+/// however few of them arrive.
+const TURN_DEMAND_FACTOR: f64 = 1.0 / MIN_DELIVERY_RATIO;
 /// The airtime for which a group keeps its part after its last datagram.
 const MAX_BACKLOG_S: f64 = 0.06;
 /// The least fraction that a group claims, however many other senders it hears.
@@ -32,11 +36,12 @@ pub(super) struct OtherGroups {
 }
 
 impl OtherGroups {
-    pub fn record_airtime(&mut self, now: Instant, peer: PeerId, group_hint: u8, airtime_s: f64) {
+    pub fn record_airtime(&mut self, now: Instant, peer: PeerId, group_hint: u8, is_turn: bool, airtime_s: f64) {
         let group = self.groups.entry(group_hint).or_default();
         group.members.get_or_insert(now, peer);
-        let is_backlogged = 3.0 * group.backlog_s > 2.0 * MAX_BACKLOG_S;
-        group.backlog_s += airtime_s * if is_backlogged { DEMAND_FACTOR } else { BURST_FACTOR };
+        // The turns of a small group follow each other's events instead of a period.
+        let is_periodic = is_turn && group.members.len() > MAX_SMALL_VOTER_COUNT;
+        group.backlog_s += airtime_s * if is_periodic { TURN_DEMAND_FACTOR } else { 1.0 };
     }
 
     /// Returns the fraction that a group of `member_count` members gets if every group is backlogged.
@@ -71,21 +76,33 @@ impl OtherGroups {
 mod tests {
     use super::*;
 
+    const MEMBER_COUNT: u64 = 20;
+
     /// Returns the fraction that a group gets beside `group_count` others of its size, which together use `load`.
-    fn measure_fraction(group_count: u8, load: f64) -> f64 {
+    fn measure_fraction(group_count: u8, is_turn: bool, load: f64) -> f64 {
         let (mut others, mut fraction) = (OtherGroups::default(), 0.0);
         for _ in 0..50 {
-            for hint in 0..group_count {
-                others.record_airtime(Instant(0), PeerId(0), hint, 0.2 * load / f64::from(group_count));
+            let airtime_s = 0.2 * load / f64::from(group_count) / MEMBER_COUNT as f64;
+            for (hint, peer) in (0..group_count).flat_map(|hint| (0..MEMBER_COUNT).map(move |peer| (hint, peer))) {
+                others.record_airtime(Instant(0), PeerId(peer), hint, is_turn, airtime_s);
             }
-            fraction = others.divide_airtime(Instant(0), 0.2, 1);
+            fraction = others.divide_airtime(Instant(0), 0.2, MEMBER_COUNT as usize);
         }
         fraction
     }
 
     #[test]
-    fn quiet_groups_leave_room_for_a_burst_and_backlogged_ones_get_equal_parts() {
-        assert!(measure_fraction(30, 0.9) > 0.25);
-        assert!((measure_fraction(3, 1.1) - 0.25).abs() < 0.01);
+    fn a_group_gets_what_the_others_leave_and_at_least_an_equal_part() {
+        for load in [0.1, 0.5, 0.9] {
+            let fraction = measure_fraction(30, false, load);
+            assert!((fraction + load - 1.0).abs() < 0.01, "load is {load}, fraction is {fraction}");
+        }
+        assert!((measure_fraction(3, false, 1.1) - 0.25).abs() < 0.01);
+    }
+
+    #[test]
+    fn groups_keep_their_parts_while_most_of_their_turns_collide() {
+        let fraction = measure_fraction(3, true, 0.3 * 0.75);
+        assert!((fraction - 0.25).abs() < 0.01, "fraction is {fraction}");
     }
 }
