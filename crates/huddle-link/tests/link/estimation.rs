@@ -1,7 +1,7 @@
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 
-use huddle_link::{Recipient, TrafficClass};
+use huddle_link::{GUARANTEED_FRACTION, Recipient, TrafficClass};
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, Medium};
 
@@ -115,6 +115,29 @@ fn airtime_that_other_groups_release_is_used_within_a_second() {
     network.run_for(1.0);
     let ratio = network.measure_airtime_ratio(2.0);
     assert!(ratio > 0.6, "airtime is {ratio}");
+}
+
+#[test]
+fn short_datagrams_get_the_guaranteed_part_of_a_small_share_of_a_fast_channel() {
+    const BITRATE_BPS: u64 = 6_000_000;
+    const FRAME_BYTES: usize = 100;
+    let mut network = Network::new(RadioConfig { bitrate_bps: BITRATE_BPS, ..RadioConfig::default() }, &[12; 8], 1);
+    network.nodes.iter_mut().for_each(|node| node.link.set_bitrate(NonZeroU64::new(BITRATE_BPS).unwrap()));
+    (0..8).for_each(|group| network.start_gossip(group));
+    network.run_for(2.0);
+    let mut sent_count = 0;
+    for _ in 0..2000 {
+        network.run_for(0.001);
+        network.call_link(0, |link, now| {
+            if link.get_grant_time(TrafficClass::Repair) <= now {
+                link.send_gossip(now, TrafficClass::Repair, Destination::Broadcast, &[0; FRAME_BYTES]).unwrap();
+                sent_count += 1;
+            }
+        });
+    }
+    let airtime_ratio = f64::from(sent_count) / 2.0 * ((FRAME_BYTES + 110) * 8) as f64 / BITRATE_BPS as f64;
+    let guaranteed_ratio = GUARANTEED_FRACTION * TARGET_RANGE.start() / 8.0;
+    assert!(airtime_ratio > 0.7 * guaranteed_ratio, "airtime is {airtime_ratio}, guarantee is {guaranteed_ratio}");
 }
 
 #[test]
