@@ -43,6 +43,7 @@ for (const hasPrice of [true, false]) {
     await pasteCode(page, "Pay a stall", hasPrice ? priceCode : stall.code);
     await waitForDialogText(page, "left to spend");
     await submitForm(page, hasPrice ? {} : { Amount: "6" });
+    await stall.customer.waitForStatus((status) => status.pending_count === 2);
     await waitForText(page, "is held until the stall answers");
     stall.till.isIsolated = false;
     for (let index = 0; index < 2; index++) {

@@ -30,6 +30,7 @@ async function openWallet(name) {
 const [ann, finn] = [await openWallet("Ann"), await openWallet("Finn")];
 
 test("a payment during a partition stays pending, says why, and is final after healing", async () => {
+  await dashboard.getByText("A payment needs 5 of 6 voters").waitFor();
   await clickButton(dashboard, "Cut the group in two");
   await waitForItem(dashboard, "Phones", "Finn", "Reconnect");
   await sendPayment(ann, { payee: "Finn", amount: "12.50", memo: "Tacos" });

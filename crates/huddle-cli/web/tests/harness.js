@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
-import { after } from "node:test";
+import { after, afterEach } from "node:test";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
@@ -33,6 +33,13 @@ const children = [];
 process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
 /** @type {string[]} */
 const pageErrors = [];
+
+// The error of a timeout names only the expected text.
+afterEach(async (context) => {
+  if (!("diagnostic" in context && "passed" in context) || context.passed) return;
+  for (const page of browser.contexts().flatMap((each) => each.pages()))
+    context.diagnostic(`page text: ${(await page.locator("body").innerText()).replace(/\s*\n\s*/g, " | ")}`);
+});
 
 after(async () => {
   await browser.close();

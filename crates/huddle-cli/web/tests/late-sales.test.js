@@ -15,21 +15,21 @@ const CLOCK_ROUNDING_S = 3;
 const REFUND_DELAY_MS = 300_000;
 
 /**
- * Pays 9.00. A purchase that lapses pays nothing and is repeated, because a loaded machine can exceed `LAPSE_AFTER_S`.
+ * Pays 9.00. On a loaded machine the purchase can lapse, and is then repeated with a new id. A pending one keeps its id.
  * @param {Device} customer
  * @param {string} priceCode
  * @returns {Promise<void>}
  */
 function payBeforeDeadline(customer, priceCode) {
-  return waitUntil(() =>
-    customer.runLine(`buy ${priceCode} 9 --lapse-after=${LAPSE_AFTER_S} --json`).then(
-      () => true,
-      (error) => {
-        if (!/"reason": ?"lapsed"/.test(error.stdout)) throw error;
-        return false;
-      },
-    ),
-  );
+  let lapseCount = 0;
+  return waitUntil(async () => {
+    const line = `buy ${priceCode} 9 --id=order-${lapseCount} --lapse-after=${LAPSE_AFTER_S}`;
+    /** @type {import("../common/http.js").Schemas["SubmissionView"]} */
+    const { state, reason } = await customer.runJson(line).catch((error) => JSON.parse(error.stdout));
+    if (reason === "lapsed") lapseCount++;
+    else assert.match(state, /^(applied|pending)$/, `reason: ${reason}`);
+    return state === "applied";
+  });
 }
 
 /**
@@ -44,6 +44,9 @@ async function createLateSale(context) {
   // The seller reads the group's clock from a block of its join, which can be this old when it executes.
   const maxClockLagMs = performance.now() - joinStartMs;
   const page = await seller.openWallet();
+  // If the till took 1.5 s to answer, the code would be of a failover stall on the seller, which is isolated below.
+  const status = await seller.runJson("status");
+  await page.route("**/serving-stall", (route) => route.fulfill({ json: status }));
   const priceCode = await showPriceCode(page, "9");
   seller.isIsolated = true;
   await payBeforeDeadline(customer, priceCode);
