@@ -118,6 +118,60 @@ Both are bad: a voter that gets no core for seconds is still suspended. The budg
 channel near the latency of 1 Mbit/s. A fixed least period would also have slowed lone payments, for little gain: among 50 simulated voters, periods of 62, 81 and 111 ms took 2,398,
 1,680 and 1,741 events for formation and 11 payments, at a p50 of 502, 553 and 664 ms.
 
+## What remains
+
+Release builds of 206cd8ce ran `peak.toml` for 40 s with seed 7, at a load average of 40 to 120. Two runs gave 3.8% of a core and 251 kB/s. **No removable item is large.**
+
+### Writes
+
+| Per node at peak, from `perf`'s block and syscall tracepoints on 20 nodes | Per second | kB/s |
+| --- | --- | --- |
+| The store's data: log, seal and redb | 9.2 syncs | 198 |
+| The rollback counter | 3.3 syncs | 13 |
+| The device store | 0.13 syncs | 2 |
+| Inodes | 12.3 | 50 |
+
+The guess of whole folios under [Floors](#floors) was wrong. This ext4 has no journal, so each `fdatasync` also writes the inode's page, for its modification time. A file system
+with a journal should not; that was not measured. By `strace` on two slower nodes, the store's pages were 64% redb, 23% log and 13% seal.
+
+A simulated group shows what a flush to redb holds. Two thirds of the flushes at peak, and nearly all in the kitty, are a checkpoint's.
+
+| Mean per flush, seed 7 | `peak.toml`, 60 s | A kitty of 40 with churn at 6 Mbit/s, 600 s |
+| --- | --- | --- |
+| Pages written | 75 | 56 |
+| Journal rows, which the log already holds | 23 | 14 |
+| Header rows, of the same events | 20 | 15 |
+| Snapshot and certificates, kB | 30 | 19 |
+| Tables with under 1 kB of changes, each at least a page | 8 | 7 |
+| Pages of the log, and seals, between two flushes | 39 and 23 | 23 and 16 |
+
+So each event is written three times: to the log, as a journal row and as a header. The log's 8 commits per second, their seals and the counter are about 80 kB/s by themselves.
+**70 kB/s therefore needs one copy of each event, and fewer commits or no seal.** Fewer commits delay results, and the seal detects damage. These were estimated and not built:
+
+| Step | Estimated share of the writes | Obstacle |
+| --- | --- | --- |
+| Keep obsolete journal segments in place of header rows | 12% | Pins, compaction and a bound in bytes would have to work on segments. |
+| A log of 2 MB that also takes checkpoints | 15% | Every file grows by 1.8 MB, and memory by about 1 MB. |
+| Carry the small tables' changes from flush to flush in one row | 5% | A third location for a row |
+
+### CPU time
+
+Signatures take 22% at peak, 28 µs each against 25 in a batch of 16. The library's batches decompress each key again, about 2.5%, and take no decompressed key.
+Waiting for the next poll and syncing take 3% each, and no other function has over 2% with its calls to libraries. The allocator's 11% has no caller above 0.8%.
+
+| Change (kept) | Share of the profile before |
+| --- | --- |
+| A batch of headers is sorted once, instead of at each insertion | 0.9% |
+| The compact encoding needs two allocations fewer | 0.5%, in the allocator |
+| The citation delays are allocated once | 0.4%, in the allocator |
+
+Together they took the receive thread from 4.13 to 4.00% and, with the nodes swapped, from 4.06 to 4.00%: medians of 40 nodes of each dev build in one group, seed 8.
+They were not timed separately. Simulated histories are unchanged.
+
+In a festival shard of 150 nodes a kitty's member took 1.0 to 1.7% in two runs, and a phone in no group 0.01%. Its profile resembles the peak's, so **the number of events sets
+the cost.** The simulated kitty above made 13,853 events for its formation, 24 payments and its roster changes, and each node had about 24 checkpoints. The target of 0.45% needs
+fewer turns per ordering, or sleeps that change no roster.
+
 ## What gained little or nothing
 
 | Attempt | Result |

@@ -80,7 +80,7 @@ impl Predictor<'_> {
     /// A voter's delay is the lower quartile of the predicted times from its event to a citing one. Lagging and dishonest
     /// voters cite old events, and would move a median.
     fn compute_citation_errors(&self, events: &[Option<Arc<Event>>]) -> Vec<Option<i64>> {
-        let mut delays = vec![Vec::new(); self.offsets.len()];
+        let mut delays = Vec::from_iter(self.offsets.iter().map(|_| Vec::with_capacity(events.len())));
         for event in events.iter().flatten() {
             let Some(time) = self.predict_time(event.id()) else { continue };
             for parent in event.body().parents.iter().filter(|parent| parent.id.voter != event.id().voter) {

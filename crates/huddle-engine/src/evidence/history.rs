@@ -31,7 +31,7 @@ struct Batch {
     keys: BTreeMap<VoterId, PublicKey>,
     /// In the order of their arrival.
     headers: Vec<SignedHeader>,
-    /// The indices of `headers`, sorted by id.
+    /// The indices of the first `headers`, sorted by id. Lookups are rare, so they scan the later ones.
     sorted_indices: Vec<u16>,
     /// How many of `headers` are in [`HEADER_ROWS`], and in how many rows.
     saved_count: usize,
@@ -104,7 +104,7 @@ impl HeaderHistory {
             self.start_batch();
         }
         let batch = self.batches.back_mut().expect("a batch was started");
-        batch.insert_header(signed);
+        batch.headers.push(signed);
         batch.is_dirty |= batch.keys.insert(signed.header.id.voter, key).is_none();
         raise_sequence(&mut self.last_sequences, signed.header.id);
     }
@@ -115,6 +115,7 @@ impl HeaderHistory {
     }
 
     fn start_batch(&mut self) {
+        self.batches.back_mut().into_iter().for_each(Batch::sort_indices);
         let mut latest = self.batches.iter().rev();
         if let Some((last, previous)) = latest.next().zip(latest.next())
             && previous.keys.keys().any(|voter| !last.keys.contains_key(voter))
@@ -142,11 +143,12 @@ impl Batch {
         let mut batch = Self { serial, pin_end, keys, is_dirty: !inline_headers.is_empty(), ..Self::default() };
         let row_keys = batch.get_row_key(0)..batch.get_row_key(MAX_BATCH_LENGTH as u64);
         for (_, headers) in store.read_rows(&HEADER_ROWS, row_keys, Direction::Ascending, usize::MAX)? {
-            headers.into_iter().for_each(|signed| batch.insert_header(signed));
+            batch.headers.extend(headers);
             batch.row_count += 1;
         }
         batch.saved_count = batch.headers.len();
-        inline_headers.into_iter().for_each(|signed| batch.insert_header(signed));
+        batch.headers.extend(inline_headers);
+        batch.sort_indices();
         Ok(batch)
     }
 
@@ -174,18 +176,17 @@ impl Batch {
         (0..self.row_count).for_each(|index| store.delete_row(&HEADER_ROWS, &self.get_row_key(index)));
     }
 
-    fn count_headers_up_to(&self, id: EventId) -> usize {
-        self.sorted_indices.partition_point(|&index| self.headers[usize::from(index)].header.id <= id)
-    }
-
     fn find_last_header(&self, id: EventId) -> Option<&SignedHeader> {
-        let index = *self.sorted_indices[..self.count_headers_up_to(id)].last()?;
-        Some(&self.headers[usize::from(index)]).filter(|signed| signed.header.id.voter == id.voter)
+        let get_header = |&index: &u16| &self.headers[usize::from(index)];
+        let count = self.sorted_indices.partition_point(|index| get_header(index).header.id <= id);
+        let unsorted = self.headers[self.sorted_indices.len()..].iter().filter(|signed| signed.header.id <= id);
+        let candidates = self.sorted_indices[..count].last().map(get_header).into_iter().chain(unsorted);
+        candidates.filter(|signed| signed.header.id.voter == id.voter).max_by_key(|signed| signed.header.id)
     }
 
-    fn insert_header(&mut self, signed: SignedHeader) {
-        self.sorted_indices.insert(self.count_headers_up_to(signed.header.id), self.headers.len() as u16);
-        self.headers.push(signed);
+    fn sort_indices(&mut self) {
+        self.sorted_indices = (0..self.headers.len() as u16).collect();
+        self.sorted_indices.sort_by_cached_key(|&index| self.headers[usize::from(index)].header.id);
     }
 
     fn is_retained(&self, next_serial: u64) -> bool {
@@ -234,6 +235,23 @@ mod tests {
         }
         let header_bytes = 30_000 * codec::get_encoded_size(&create_header(0)) as u64;
         assert!(written_bytes < 2 * header_bytes, "{written_bytes} bytes");
+    }
+
+    #[test]
+    fn last_header_is_found_among_loaded_and_new_headers_in_any_order() {
+        let (mut store, mut history) = (Store::open_memory(&MemoryDisk::new()).unwrap(), HeaderHistory::default());
+        let create_own_header = |sequence: u32| create_header((sequence - 1) * VOTER_COUNT + 1);
+        for sequences in [[6, 2], [8, 4]] {
+            history.save_changes(&mut store);
+            history = HeaderHistory::load(&store).unwrap();
+            for signed in sequences.map(create_own_header).into_iter().chain([create_header(sequences[0])]) {
+                history.insert_header(signed, KEY, VOTER_COUNT as usize);
+            }
+        }
+        for sequence in 1..10 {
+            let expected = (sequence > 1).then(|| (create_own_header(sequence / 2 * 2), KEY));
+            assert_eq!(history.find_last_header(EventId { voter: VoterId(1), sequence }), expected);
+        }
     }
 
     #[test]

@@ -117,7 +117,10 @@ impl CompactEvent {
             trailer.extend(encode_payload(&self.payload));
         }
         self.write_parents(&mut writer, voters)?;
-        Some([&writer.finish(), &trailer, self.signature.0.as_slice()].concat())
+        let mut bytes = writer.finish();
+        bytes.extend_from_slice(&trailer);
+        bytes.extend_from_slice(&self.signature.0);
+        Some(bytes)
     }
 
     fn write_parents(&self, writer: &mut Writer, voters: &[VoterId]) -> Option<()> {
@@ -125,13 +128,14 @@ impl CompactEvent {
         writer.write_flag(has_skips);
         let mut parents = self.parents.iter().peekable();
         let others = voters.iter().filter(|&&voter| voter != self.voter);
-        let mut fields = Vec::with_capacity(voters.len());
-        fields.extend(others.map(|voter| parents.next_if(|(parent_voter, _)| parent_voter == voter)));
-        let omission = Omission::write(writer, &Vec::from_iter(fields.iter().map(Option::is_some)));
-        for (_, parent) in fields.into_iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
-            writer.write_flag(parent.is_some());
-            if let Some(&(_, skipped_count)) = parent.filter(|_| has_skips) {
-                writer.write_gamma(skipped_count);
+        let mut are_parents = Vec::with_capacity(voters.len());
+        are_parents.extend(others.map(|voter| parents.next_if(|(parent_voter, _)| parent_voter == voter).is_some()));
+        let omission = Omission::write(writer, &are_parents);
+        let mut skipped_counts = self.parents.iter().map(|&(_, skipped_count)| skipped_count);
+        for (_, is_parent) in are_parents.into_iter().enumerate().filter(|&(index, _)| !omission.contains(index)) {
+            writer.write_flag(is_parent);
+            if is_parent && has_skips {
+                writer.write_gamma(skipped_counts.next()?);
             }
         }
         parents.peek().is_none().then_some(())
