@@ -15,6 +15,9 @@ use crate::analysis::Distribution;
 
 /// A window is congested above this airtime, at which latency starts to rise on a channel without contention.
 const CONGESTED_AIRTIME_RATIO: f64 = 0.6;
+/// A whole channel is congested above this share of collided frames. Overlapping frames count their airtime once, so a
+/// channel that collisions have collapsed can seem half idle.
+const CONGESTED_COLLIDED_RATIO: f64 = 0.2;
 /// A party has just arrived for this long after its join, or the start of its process.
 const ARRIVAL_S: f64 = 30.0;
 /// The mean payload of a signed turn, without repair data.
@@ -227,6 +230,8 @@ impl TimingInput<'_> {
         let (plan, group_plan) = (self.plan, &self.plan.groups[group.index]);
         let emulator = self.placement.emulators.get(&group_plan.channel).map(|location| location.shard);
         let load = self.usages.iter().find_map(|usage| usage.channels.get(&group_plan.channel));
+        let is_colliding =
+            load.is_some_and(|load| load.collided_count as f64 > CONGESTED_COLLIDED_RATIO * load.frame_count as f64);
         let lower_bound_ms = compute_lower_bound_ms(&plan.scenario.radio, group.kind, group.member_count);
         let get_window = |time_s: f64| ((time_s - plan.scenario.get_load_start_s()) / WINDOW_S) as usize;
         let build_row = |&Payment { transfer, stages_us: [accept_us, payer_us, payee_us] }: &Payment| {
@@ -239,7 +244,7 @@ impl TimingInput<'_> {
             let uptimes = parties.iter().flat_map(|&device| &plan.devices[device].uptimes);
             let has_arrived = (joins_s.chain(uptimes.map(|uptime| uptime.interval_s.start)))
                 .any(|start_s| (start_s..start_s + ARRIVAL_S).contains(&transfer.time_s));
-            let is_congested = airtime_ratio.is_some_and(|ratio| ratio > CONGESTED_AIRTIME_RATIO);
+            let is_congested = is_colliding || airtime_ratio.is_some_and(|ratio| ratio > CONGESTED_AIRTIME_RATIO);
             let has_cause = is_overloaded || is_congested || group.is_disrupted || has_arrived;
             PaymentRow {
                 stages_us: [accept_us, payer_us, payee_us, total_us],
@@ -366,7 +371,7 @@ mod tests {
     use super::*;
 
     /// One kitty of four on one channel, whose second window is congested, and two shards.
-    fn build_report() -> serde_json::Value {
+    fn build_report(collided_count: u64) -> serde_json::Value {
         let scenario = "group_count = 1\nmembers_min = 4\nmembers_mean = 4\npeak_group_ratio = 0\nduration_s = 20\n\
             transient_group_ratio = 0";
         let plan = Plan::new(toml::from_str::<SiteScenario>(scenario).unwrap());
@@ -393,7 +398,8 @@ mod tests {
             });
             serde_json::from_value(usage).unwrap()
         };
-        let channels = json!({ "0": { "airtime_ratios": [0.25, 0.75], "frame_count": 100, "collided_count": 5 } });
+        let channels =
+            json!({ "0": { "airtime_ratios": [0.25, 0.75], "frame_count": 100, "collided_count": collided_count } });
         json!(TimingReport::new(&TimingInput {
             placement: &Placement::new(&plan, 2),
             plan: &plan,
@@ -405,8 +411,13 @@ mod tests {
     }
 
     #[test]
+    fn channel_with_many_collisions_is_congested_in_every_window() {
+        assert_eq!(build_report(62)["payments"]["all"]["cause_ratios"]["congested_channel"], 1.0);
+    }
+
+    #[test]
     fn report_attributes_time_to_phases_stages_causes_and_traffic_classes() {
-        let report = build_report();
+        let report = build_report(5);
         for (pointer, expected) in [
             ("/phases/2/finished_s/p50", 11.0),
             ("/phases/2/delay_s/max", 4.0),
