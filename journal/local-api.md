@@ -18,7 +18,7 @@ which gives its children a socket pair. A blocking read on a thread works with b
 
 ## Operation times
 
-`benches/operations.rs` times each operation on a new group and after 3 million payments.
+`benches/operations/ledger.rs` timed each operation on a new group and after 3 million payments.
 
 The guess was that paging or restart would grow with the log. They stayed under 40 ms and 250 ms. The worst operation was
 `export`, at 12 µs per entry: each own entry decoded a whole row of 64 submission ids to find its own.
@@ -31,6 +31,32 @@ The guess was that paging or restart would grow with the log. They stayed under 
 The output was identical. The next largest costs in the profile are JSON string escaping and hexadecimal keys.
 
 `leave` takes 2.2 s at any log length. Of that, 2 s is the time for which a departing node keeps serving the new roster.
+
+## Customers, stalls and kitties at large sizes
+
+The guess was that a purchase or the home screen would grow with the number of visited stalls. A purchase stayed at 41 ms, and the list of 1,000 stalls
+takes about 30 ms. The worst gaps were in the command line. Each row below is a separate path, so it shows one change, except where stated. Old is the release
+build of `206cd8ce`, and new is `4d22b472` in the dev profile. They ran alternately at load averages of 50 to 110, and each figure is a run's minimum in ms.
+
+| Operation | Cause | Old | New |
+| --- | --- | --- | --- |
+| `debts`, 2,000 expenses | Each row compared two names with all others by their Unicode skeletons. | 933, 814, 612 | 139, 174, 112 |
+| `verify`, 10,000 sales | Signatures were checked singly. Now 256 requests form a batch. | 949, 1,000, 1,100 | 444, 559, 388 |
+| `statement` that replaces that file | The same, and both files' common signatures were checked twice. | 1,900, 2,000, 2,200 | 726, 670, 621 |
+| A refresh over HTTP | The handler polled every 100 ms. | 102, 102, 102 | 1.4, 1.5, 1.5 |
+| `status --group ID`, 1,000 visited stalls | It listed them all. A name or a prefix still does. | 47, 60, 46 | 5.6, 6.2, 5.8 |
+| Start, 10,000 purchases | The rows that both files of the device store hold were indexed and merged twice. | 498, 561, 518 | 379, 283, 297 |
+
+Once the refresh was fast, `wake` took 480 ms in one series. It asked the stall twice, and the second query fell into the window for duplicate answers. It now asks once.
+
+The first figures were misleading: the dev profile does not optimize `huddle-cli`, which made HTTP look 2 to 5 times slower than it is.
+
+Not changed:
+
+- The refund of the oldest of 10,000 purchases at one stall takes 52 s to find, or 41 ms per eight purchases. The stall's signed status would have to name the refunded sales.
+- A start still reads every row, because the device store serves reads from memory so that they work on a full disk.
+- `gate sell` parses and rewrites both files, at 30 µs per sale. A batch has at most 20,000 tickets.
+- `collect` fetches a whole statement on each visit.
 
 ## What the browser tests found
 
