@@ -87,3 +87,42 @@ The rest was the division of the channel. At 62% of airtime every stall still to
 
 A factor of 0.7 for all took `neighbours` to 92% of the airtime, and the formation of `market` to 148 s. So 0.8 applies only to groups without a backlog. On two
 other seeds `neighbours` then keeps 78 to 79%, and `market` has a p99 of 4.3 and 6.0 s, and arrivals of 6 and 16 s, at 70 and 76%.
+
+## Many quiet groups on one channel
+
+[Bug 1500](bugs/bug-1500-congestion-outlasts-its-cause.md) has the symptom. A trace of every event found two causes on the side of membership.
+
+**The backlog grew with congestion.** Six groups that woke together overloaded the channel, and stopped hearing each other. The creation rule still allowed each voter
+16 uncertified events, and a voter out of range created as many, each with a report about its successor. All of them had to be repaired, and a block orders one event
+per voter. So a signature waited behind 18 blocks, and reports that were correct at 149 s were ordered at 211 s.
+
+**Churn, not payments, is a kitty's load.** Among 20 voters a payment took about 55 events, a suspension 220 to 260, and a wake 260 to 500, often with a requested
+checkpoint before that of the `Resume`. At the site's rates, that makes sleeps an estimated 3 to 10 times the payments.
+
+The first table has the seconds from the return until 15 s have under 20% airtime, in the scenario of the bug's test, on seeds 1 to 3. Before, it was 90 to 150 s or never.
+
+| Variant | Idle after |
+| --- | --- |
+| A: at most `2 + 2 * round trip / period` uncertified events | 75, 105, 85 |
+| A and B: a voter that hears nobody reports nobody (chosen) | 40, 70, 70 |
+| A, B, and reports only after five of the longest recent periods | 55, 75, 40 |
+| That with one event less, and no turns with old parents | 55, 70, 45 |
+
+The last two rows are within the noise, and were dropped. Voiding a report after its subject's return was not built: the blocks that order the report hold no later
+event of the subject, and a checkpoint that a quorum may have signed cannot be abandoned. A group with exactly a quorum was not stuck. Each phase needs every voter's
+event at every voter, which took about two periods at 20% loss, and the returners' late candidates then split the votes of one block for 19 s.
+
+Shortening a roster change would save little: of its 14 events per voter, 2 wait for stale blocks, and the rest are two orderings. So the change itself has to go.
+
+| Variant | `camp`, seed 1: airtime; arrival p99 | Six kitties of 20 at 600 kbit/s, seeds 1 and 2: airtime |
+| --- | --- | --- |
+| Before | | 0.31, 0.24 |
+| The third row above | 0.24; 44 s | 0.32, 0.21 |
+| C: [deferred suspension](../docs/protocol/membership.md#deferred-suspension), first version | 0.15; 13 s | 0.23, 0.20 |
+| C without two leaks (chosen) | 0.135; 15 s | 0.22, 0.18 |
+
+The leaks were that a payment's first events counted every voter not yet heard as missing, and that a waker asked for a checkpoint, or its server did. A silent sleep now takes no event,
+and the wake 50 to 150 with its payment. A sleep with notice costs as much as before: sleepers that skipped the notice could take the quorum away together.
+
+The ledger cannot see the channel, and its fallback of 8 blocks would have suspended each sleeper during the next wake. So the voters record their view with the signatures that
+they send anyway. All three rules apply only on a crowded channel, where airtime is scarce and slack is worth less. A lone group sends the same bytes as before.

@@ -1,5 +1,7 @@
 //! When a voter creates an event, and which parents the event cites.
 
+use std::num::NonZeroUsize;
+
 use huddle_types::VoterId;
 
 use crate::dag::{ABSENT, Dag, Position, VertexId};
@@ -15,10 +17,12 @@ const MAX_PIPELINE_DEPTH: usize = 16;
 const MAX_LIVE_PIPELINE_COUNT: usize = 6;
 
 /// Returns whether `creator` has few enough uncertified events to create one for the sake of later blocks.
-pub(crate) fn has_pipeline_capacity(dag: &Dag, creator: VoterIndex) -> bool {
+pub(crate) fn has_pipeline_capacity(dag: &Dag, creator: VoterIndex, limit: Option<NonZeroUsize>) -> bool {
     let depth = (PIPELINE_EVENT_COUNT / dag.scope().voter_count()).clamp(MIN_PIPELINE_DEPTH, MAX_PIPELINE_DEPTH);
     let mut events = dag.iter_voter(creator);
-    events.len() < MAX_LIVE_PIPELINE_COUNT * depth && events.nth_back(depth - 1).is_none_or(|id| dag.is_certified(id))
+    let max_uncertified_count = limit.map_or(depth, |limit| depth.min(limit.get()));
+    events.len() < MAX_LIVE_PIPELINE_COUNT * depth
+        && events.nth_back(max_uncertified_count - 1).is_none_or(|id| dag.is_certified(id))
 }
 
 /// The latest complete live event of each voter that is not exposed as a forker. A new event descends from all of them.

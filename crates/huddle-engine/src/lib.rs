@@ -15,6 +15,7 @@ mod commit_pipeline;
 mod config;
 mod context;
 mod creator;
+mod crowding;
 mod debts;
 mod dormancy;
 mod engine;

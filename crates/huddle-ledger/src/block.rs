@@ -1,5 +1,7 @@
 //! What happens between blocks: checkpoints start, become certified, and change the roster.
 
+use std::collections::BTreeSet;
+
 use huddle_types::{
     Certificate, Checkpoint, Fingerprint, Height, Item, LogRecord, OrderingState, RecordBody, RosterChange, SecretKey,
     Signature, Voter, VoterId,
@@ -24,11 +26,13 @@ const REQUESTED_INTERVAL_MS: u64 = 1000;
 const RECENT_CHECKPOINT_COUNT: usize = 16;
 
 /// What has happened since the last checkpoint started.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct CheckpointSchedule {
     pub is_requested: bool,
     /// The creator of an applied [`Item::YieldVote`].
     pub yielding_voter: Option<VoterId>,
+    /// The creators of an applied [`Item::DeferSuspensions`].
+    pub deferring_voters: BTreeSet<VoterId>,
     active_time_ms: u64,
     block_count: usize,
     record_count: usize,
@@ -177,6 +181,7 @@ impl Ledger {
         }
         self.state.recent_checkpoints.push_back(self.compute_checkpoint_fingerprint(checkpoint));
         self.completed = Some(certificate.clone());
+        self.state.is_deferring_suspensions = 2 * self.schedule.deferring_voters.len() > checkpoint.roster.voters.len();
         self.roster = checkpoint.get_next_roster();
         // New voters cite no retired voter's events. A customer sends its request again.
         self.state.held_sales.retain(|_| !checkpoint.ends_epoch());
@@ -200,8 +205,8 @@ impl Ledger {
     }
 
     fn is_checkpoint_due(&self) -> bool {
-        let (CheckpointSchedule { is_requested, active_time_ms, block_count, .. }, voter_count) =
-            (self.schedule, self.roster.voters.len());
+        let CheckpointSchedule { is_requested, active_time_ms, block_count, .. } = self.schedule;
+        let voter_count = self.roster.voters.len();
         let has_few_sales =
             voter_count > 1 && self.schedule.has_sales && self.schedule.record_count < PERIODIC_RECORD_COUNT;
         let is_worthwhile = !self.genesis.is_v3()

@@ -46,6 +46,7 @@ impl Ledger {
                 Item::ReportSilence(voters) => self.record_silence_report(creator.id, voters),
                 Item::ListStall(stall) => _ = self.state.v5_extension.listed_stalls.insert(stall.compute_group_id()),
                 Item::YieldVote => self.schedule.yielding_voter = Some(creator.id),
+                Item::DeferSuspensions => _ = self.schedule.deferring_voters.insert(creator.id),
                 Item::TrackPriceCodes => self.state.paid_price_codes = Some(Default::default()),
             }
         }
@@ -73,6 +74,7 @@ impl Ledger {
             Item::TrackPriceCodes => {
                 self.genesis.is_v3() && !self.genesis.is_v5() && self.state.paid_price_codes.is_none()
             }
+            Item::DeferSuspensions => self.genesis.is_v5(),
             Item::ListStall(stall) => self.can_list_stall(stall),
             Item::ReportSilence(voters) => voters.iter().any(|&voter| self.accepts_silence_report(voter)),
             Item::YieldVote => self.schedule.yielding_voter.is_none() && self.is_till_requesting_vote(),

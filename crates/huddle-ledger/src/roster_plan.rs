@@ -17,6 +17,8 @@ use crate::Ledger;
 const SUSPENSION: Silence = Silence { block_count: 8, duration_ms: 4000 };
 /// The same for a voter that has no ordered event yet, and may still be applying the blocks that admitted it.
 const NEWCOMER_SUSPENSION: Silence = Silence { block_count: 20, duration_ms: 10_000 };
+/// The same for the few voters that stay in the roster while the group defers suspensions.
+const DEFERRED_SUSPENSION: Silence = Silence { block_count: 128, duration_ms: 64_000 };
 /// From here on a voter no longer counts as live when additions are sized.
 const UNRESPONSIVE: Silence = Silence { block_count: 3, duration_ms: 1500 };
 /// A smaller roster cannot grow without depending on a newcomer. It then adds many waiting accounts in one change, which
@@ -112,11 +114,12 @@ impl Ledger {
         let get_sequence = |frontier: &Frontier, id| frontier.get(&id).copied().unwrap_or(0);
         let (reports, voter_count) = (std::mem::take(&mut self.silence_reports), self.roster.voters.len());
         let planner = &self.state.planner;
+        let reported = if self.state.is_deferring_suspensions { DEFERRED_SUSPENSION } else { SUSPENSION };
         let silences = (self.roster.voters.iter().map(|voter| voter.id))
             .filter(|&id| get_sequence(frontier, id) <= get_sequence(&self.state.ordering.frontier, id))
             .map(|id| {
                 let is_reported = 2 * reports.range((id, VoterId(0))..=(id, VoterId(u32::MAX))).count() > voter_count;
-                let minimum = if is_reported { SUSPENSION } else { Silence::default() };
+                let minimum = if is_reported { reported } else { Silence::default() };
                 let Silence { block_count, duration_ms } = planner.get_silence(id).add_block(step_ms);
                 let block_count = block_count.max(minimum.block_count);
                 (id, Silence { block_count, duration_ms: duration_ms.max(minimum.duration_ms) })
@@ -162,7 +165,35 @@ impl Ledger {
     /// may still be applying the blocks that admitted it, and cannot be reported.
     pub fn accepts_silence_report(&self, id: VoterId) -> bool {
         self.can_suspend()
-            && self.roster.find_voter(id).is_some_and(|voter| !self.is_newcomer(voter) && !self.is_silent(voter))
+            && self.roster.find_voter(id).is_some_and(|voter| !self.is_newcomer(voter) && !self.is_suspendable(voter))
+    }
+
+    /// Returns how many silent voters stay in the roster unless a majority reports them: while the group defers suspensions,
+    /// half as many as the quorum of the remaining voters can spare, and otherwise none.
+    pub fn get_silence_tolerance(&self) -> usize {
+        if !self.state.is_deferring_suspensions {
+            return 0;
+        }
+        let count = self.roster.voters.iter().filter(|voter| self.find_ordered_removal(voter).is_none()).count();
+        count.saturating_sub(get_quorum(count)) / 2
+    }
+
+    /// Returns whether `voter`, which has missed blocks, is one of the few that [`Self::get_silence_tolerance`] allows.
+    fn is_tolerated(&self, voter: &Voter) -> bool {
+        let count_missing = || self.roster.voters.iter().filter(|voter| self.has_missed_blocks(voter)).count();
+        self.state.is_deferring_suspensions
+            && !self.is_newcomer(voter)
+            && !self.state.planner.get_silence(voter.id).has_reached(DEFERRED_SUSPENSION)
+            && count_missing() <= self.get_silence_tolerance()
+    }
+
+    fn has_missed_blocks(&self, voter: &Voter) -> bool {
+        self.state.planner.get_silence(voter.id).block_count >= UNRESPONSIVE.block_count
+    }
+
+    /// Returns whether the next change may remove `voter` for its silence.
+    fn is_suspendable(&self, voter: &Voter) -> bool {
+        self.is_silent(voter) && !self.is_tolerated(voter)
     }
 
     fn can_suspend(&self) -> bool {
@@ -179,8 +210,9 @@ impl Ledger {
     /// Returns whether further blocks alone can lead to a roster change.
     pub(crate) fn is_roster_unsettled(&self) -> bool {
         let is_suspect = |voter: &Voter| {
-            let has_missed_blocks = self.state.planner.get_silence(voter.id).block_count >= UNRESPONSIVE.block_count;
-            (has_missed_blocks || self.is_newcomer(voter)) && !self.is_silent(voter)
+            (self.has_missed_blocks(voter) || self.is_newcomer(voter))
+                && !self.is_silent(voter)
+                && !self.is_tolerated(voter)
         };
         (self.can_suspend() && self.roster.voters.iter().any(is_suspect))
             || self.state.extension.arrival_silence.is_some()
@@ -224,6 +256,12 @@ impl Ledger {
     }
 
     fn find_removal_reason(&self, voter: &Voter) -> Option<RemovalReason> {
+        self.get_account(voter.account)?;
+        self.find_ordered_removal(voter).or_else(|| self.is_suspendable(voter).then_some(RemovalReason::Silent))
+    }
+
+    /// Returns the reason for which an ordered entry or proof removes `voter`.
+    fn find_ordered_removal(&self, voter: &Voter) -> Option<RemovalReason> {
         let planner = &self.state.planner;
         match self.get_account(voter.account)?.status {
             AccountStatus::Left => Some(RemovalReason::Left),
@@ -232,7 +270,7 @@ impl Ledger {
             AccountStatus::Open if self.is_customer(voter.account) => Some(RemovalReason::Left),
             AccountStatus::Open if planner.waiting.contains(&voter.account) => Some(RemovalReason::Replaced),
             AccountStatus::Open if planner.suspending.contains(&voter.account) => Some(RemovalReason::Suspended),
-            AccountStatus::Open => self.is_silent(voter).then_some(RemovalReason::Silent),
+            AccountStatus::Open => None,
         }
     }
 

@@ -59,6 +59,10 @@ pub(crate) struct State {
     /// An empty list takes no bytes.
     #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
     pub held_sales: Vec<HeldSale>,
+    /// Whether a majority sent [`huddle_types::Item::DeferSuspensions`] while the last certified checkpoint was pending.
+    /// `false` takes no bytes.
+    #[serde(default, skip_serializing_if = "extension::is_default", with = "extension")]
+    pub is_deferring_suspensions: bool,
 }
 
 /// The version-3 state of a group. The default takes no bytes, and is the only value in a version-2 group.
@@ -108,7 +112,9 @@ impl State {
     pub fn encode(&self) -> Vec<u8> {
         let codes = self.paid_price_codes.clone().unwrap_or_default();
         let v5_fields = (self, &self.extension, &self.v4_extension, &self.stall_planner, &codes, &self.v5_extension);
-        if !self.held_sales.is_empty() {
+        if self.is_deferring_suspensions {
+            codec::encode(&(v5_fields, self.sales, &self.held_sales, true))
+        } else if !self.held_sales.is_empty() {
             codec::encode(&(v5_fields, self.sales, &self.held_sales))
         } else if self.sales != SalesSummary::default() {
             codec::encode(&(v5_fields, self.sales))
@@ -151,6 +157,9 @@ impl State {
         }
         if !remainder.is_empty() {
             state.held_sales = codec::decode_prefix(&mut remainder)?;
+        }
+        if !remainder.is_empty() {
+            state.is_deferring_suspensions = codec::decode_prefix(&mut remainder)?;
         }
         if state.encode() == bytes { Ok(state) } else { Err(DecodeError::NotCanonical) }
     }

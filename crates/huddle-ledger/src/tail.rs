@@ -49,7 +49,7 @@ fn is_known_before_v5(item: &Item) -> bool {
         | Item::RevivalPart(_)
         | Item::YieldVote
         | Item::TrackPriceCodes => true,
-        Item::ListStall(_) | Item::Sale(_) => false,
+        Item::ListStall(_) | Item::Sale(_) | Item::DeferSuspensions => false,
     }
 }
 

@@ -93,6 +93,9 @@ pub enum Item {
     ListStall(Box<Genesis>),
     /// A purchase of a customer without an account.
     Sale(Box<SaleRequest>),
+    /// With those of a majority while a checkpoint is pending, a few silent voters may stay in the roster from its certificate
+    /// to the next. It has no effect before version 5.
+    DeferSuspensions,
 }
 
 /// Consecutive bytes of an encoded [`ArchivedAccount`]. The account is revived once one voter has had all parts ordered

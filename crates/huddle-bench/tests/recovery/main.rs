@@ -18,6 +18,7 @@ mod hidden_forks;
 mod latency_limits;
 mod message_flood;
 mod one_way;
+mod quiet_groups;
 mod quorum;
 mod restarts;
 mod restores;

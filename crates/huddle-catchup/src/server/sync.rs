@@ -233,6 +233,8 @@ impl SyncServer {
             if is_multi_hop { live_gap.iter_entries(shared).map(|(_, entry)| entry.byte_count).sum() } else { 0 };
         let is_busy =
             shared.journal.iter_live_events().any(|event| !event.body().payload.is_empty()) || ledger.needs_blocks();
+        // A group that defers suspensions is quiet, and probably orders only the requester's own entries.
+        let is_busy = is_busy && ledger.get_silence_tolerance() == 0;
         let bytes_per_voter = if is_busy { CHECKPOINT_BYTES_PER_VOTER.0 } else { CHECKPOINT_BYTES_PER_VOTER.1 };
         let start_bytes = (bytes_per_voter * ledger.roster().voters.len()).max(MIN_CHECKPOINT_BYTES) + live_bytes;
         let mut count_state_bytes =

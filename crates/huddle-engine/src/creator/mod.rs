@@ -213,20 +213,20 @@ impl EventCreator {
         Some(ledger.get_pending_checkpoint()?.height).filter(|&height| self.signed_checkpoint != Some(height))
     }
 
-    /// Returns the signature of the checkpoint at `checkpoint_height`, the `silence_report` and the next own entries.
+    /// Returns the signature of the checkpoint at `checkpoint_height`, the `roster_items` and the next own entries.
     pub fn build_payload(
         &mut self,
         node: NodeView,
         outbox: &Outbox,
         checkpoint_height: Option<Height>,
-        silence_report: Option<Item>,
+        roster_items: impl Iterator<Item = Item>,
     ) -> Payload {
         let mut payload = Payload::default();
         if checkpoint_height.is_some() {
             self.signed_checkpoint = checkpoint_height;
             payload.items.extend(node.ledger.sign_checkpoint(node.secret_key));
         }
-        payload.items.extend(silence_report);
+        payload.items.extend(roster_items);
         let entries =
             outbox.build_entries(node.get_own_account(), self.unsent_nonce, self.budget.compute_entry_budget(node));
         self.budget.record_own_entries(entries.as_ref().map_or(0, codec::get_encoded_size));

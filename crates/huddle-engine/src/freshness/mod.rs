@@ -224,7 +224,9 @@ pub(crate) fn check_event_ordered(
     let is_ordered = context.node().get_ordered_sequence(id.voter) >= id.sequence
         || order.recently_ordered.iter().any(|event| event.id() == id);
     if !is_ordered && order.is_idle(consensus) {
-        context.submit_item(Item::RequestCheckpoint);
+        // Any payload wakes the group. In a group that defers suspensions this one changes nothing, and so needs no checkpoint.
+        let is_deferring = context.ledger.get_silence_tolerance() > 0;
+        context.submit_item(if is_deferring { Item::DeferSuspensions } else { Item::RequestCheckpoint });
     }
     is_ordered
 }

@@ -37,6 +37,7 @@ impl<'a> Attendance<'a> {
         // So does a voter whose departure its predecessor would report, because that report wakes the group.
         let has_monitor = |voter: &Voter| {
             ledger.accepts_silence_report(voter.id)
+                && !(ledger.get_silence_tolerance() > 0 && monitor.is_absent(gossip, voter))
                 && monitor.get_roster_last_heard(gossip, ledger.roster()) >= Some(cutoff)
         };
         let is_present = |voter: &Voter, heard_at: Instant| {

@@ -1,6 +1,8 @@
 //! Notices departures. While the group orders, each voter reports the voters that it no longer hears. While it is idle,
-//! each voter pings its successor in the roster, and wakes the group with a report if that voter stops answering.
+//! each voter pings its successor in the roster, and wakes the group with a report if that voter stops answering. A group that
+//! defers suspensions does neither for a few voters.
 
+mod absences;
 mod missing_voters;
 mod replacement;
 mod watchdog;
@@ -13,10 +15,12 @@ use huddle_gossip::Gossip;
 use huddle_link::{Link, MemberId, Recipient, Sender};
 use huddle_types::{Instant, Item, Roster, Voter, VoterId};
 
+use self::absences::Absences;
 pub(crate) use self::missing_voters::{Attendance, compute_quorum_shortfall};
 pub(crate) use self::replacement::ReplacementMonitor;
 pub(crate) use self::watchdog::Watchdog;
-use crate::context::Context;
+use crate::context::{Context, Effect};
+use crate::crowding::has_few_payments;
 use crate::message::Message;
 use crate::node_view::NodeView;
 use crate::presence::RangePings;
@@ -41,10 +45,14 @@ pub(crate) struct Monitor {
     is_broadcast: bool,
     /// When a message last came from each voter.
     heard_at: BTreeMap<MemberId, Option<Instant>>,
-    successor: Option<Voter>,
+    /// This voter's index in a roster of several.
+    own_index: Option<usize>,
+    successor: Option<VoterId>,
+    absences: Absences,
     /// The start of the successor's silence, and the number of pings since.
     silent_since: Instant,
     ping_count: u32,
+    first_ping_at: Instant,
     silence_timeout: Duration,
     detector: SilenceDetector,
     range_pings: RangePings,
@@ -61,7 +69,8 @@ impl Monitor {
         let added_at = (!self.heard_at.is_empty()).then_some(now);
         self.heard_at = members.map(|member| (member, *self.heard_at.get(&member).unwrap_or(&added_at))).collect();
         let own_index = own_voter.and_then(|id| roster.find_index(id)).filter(|_| roster.voters.len() > 1);
-        self.successor = own_index.map(|index| roster.voters[(index + 1) % roster.voters.len()]);
+        (self.own_index, self.successor) = (own_index, None);
+        self.absences.retain_voters(roster);
         let timeout = BASE_SILENCE_TIMEOUT + SILENCE_TIMEOUT_PER_VOTER * roster.voters.len() as u32;
         self.silence_timeout =
             timeout.min(MAX_SILENCE_TIMEOUT) - EARLY_PING_LEAD * own_index.map_or(0, |index| index as u32 % 2);
@@ -70,6 +79,25 @@ impl Monitor {
 
     pub fn record_heard_member(&mut self, now: Instant, member: MemberId) {
         self.heard_at.entry(member).and_modify(|heard_at| *heard_at = Some(now));
+    }
+
+    /// Records another member's ping to `voter`.
+    pub fn record_ping(&mut self, now: Instant, roster: &Roster, voter: VoterId) {
+        if roster.find_voter(voter).is_some() {
+            self.absences.record_overheard_ping(now, voter);
+        }
+    }
+
+    /// Returns whether `voter` has left a series of pings unanswered, and has not been heard since.
+    fn is_absent(&self, gossip: &Gossip, voter: &Voter) -> bool {
+        self.absences.is_absent(voter.id, self.get_last_heard(gossip, voter))
+    }
+
+    /// Returns whether the ledger tolerates the absent voters together with those that `is_silent` selects.
+    fn can_defer_suspension(&self, node: NodeView, gossip: &Gossip, is_silent: impl Fn(&Voter) -> bool) -> bool {
+        let (voters, tolerance) = (&node.ledger.roster().voters, node.ledger.get_silence_tolerance());
+        let is_missing = |voter: &&Voter| voter.key != node.key && (is_silent(voter) || self.is_absent(gossip, voter));
+        tolerance > 0 && voters.iter().filter(is_missing).count() <= tolerance
     }
 
     fn get_last_message_time(&self, voter: &Voter) -> Option<Instant> {
@@ -104,16 +132,22 @@ impl Monitor {
         let last_heard =
             Vec::from_iter(node.ledger.roster().voters.iter().map(|voter| (voter.id, get_last_heard(voter))));
         let mut voters = self.detector.record_turn(node.now, &last_heard);
+        let iter_live_items = || consensus.iter_live_events().flat_map(|event| &event.body().payload.items);
+        // Once one voter reports, all do. Otherwise its reports would keep the group awake without effect.
+        if !voters.is_empty()
+            && self.can_defer_suspension(node, gossip, |voter| voters.contains(&voter.id))
+            && has_few_payments(consensus)
+            && !iter_live_items().any(|item| matches!(item, Item::ReportSilence(_)))
+        {
+            return None;
+        }
         // A report must be ordered, so reports of late turns would keep a group with irregular turns awake for good.
         let is_absent = |voter| {
             last_heard
                 .iter()
                 .any(|&(id, time)| id == voter && time.is_none_or(|time| node.now - time > BASE_SILENCE_TIMEOUT))
         };
-        let is_busy = || {
-            let mut items = consensus.iter_live_events().flat_map(|event| &event.body().payload.items);
-            items.any(|item| !matches!(item, Item::ReportSilence(_)))
-        };
+        let is_busy = || iter_live_items().any(|item| !matches!(item, Item::ReportSilence(_)));
         voters.retain(|&voter| node.ledger.accepts_silence_report(voter) && (is_absent(voter) || is_busy()));
         let report = (!voters.is_empty()).then_some(Item::ReportSilence(voters));
         report.inspect(|report| tracing::trace!(?report, "reporting silent voters"))
@@ -132,9 +166,23 @@ impl Monitor {
         if !is_dormant {
             self.ping_distant_voters(context, gossip);
         }
-        if let Some(successor) = self.successor.filter(|voter| context.ledger.accepts_silence_report(voter.id)) {
+        let Some(successor) = self.find_successor(context, gossip) else { return };
+        if self.successor.replace(successor.id).is_some_and(|previous| previous != successor.id) {
+            (self.silent_since, self.ping_count) = Default::default();
+        }
+        if context.ledger.accepts_silence_report(successor.id) {
             self.ping_successor(context, gossip, &successor);
         }
+    }
+
+    /// Returns the next voter of the roster whose suspension this node does not defer.
+    fn find_successor(&self, context: &mut Context, gossip: &Gossip) -> Option<Voter> {
+        let (voters, own_index) = (&context.ledger.roster().voters, self.own_index?);
+        let mut followers = (1..voters.len()).map(|offset| voters[(own_index + offset) % voters.len()]);
+        followers.find(|voter| {
+            let deferral_end = self.absences.get_deferral_end(voter.id, || self.get_last_heard(gossip, voter));
+            deferral_end.is_none_or(|time| context.ledger.get_silence_tolerance() == 0 || context.check_timer(time))
+        })
     }
 
     /// Pings the voters that have left direct range and that no predecessor monitors, while a neighbor can relay that.
@@ -160,16 +208,40 @@ impl Monitor {
         context.send_message(recipient, Message::Ping(voter.id));
     }
 
+    fn handle_ping_timeout(&mut self, context: &mut Context, gossip: &Gossip, successor: &Voter) {
+        let (node, roster) = (context.node(), context.ledger.roster());
+        let heard_at = gossip.get_last_frame_time().max(self.get_roster_last_heard(gossip, roster).unwrap_or_default());
+        // This node is out of range itself. Its report would only wake the group after its return.
+        if node.ledger.get_silence_tolerance() > 0 && heard_at + BASE_SILENCE_TIMEOUT < self.first_ping_at {
+            return;
+        }
+        let is_first_timeout =
+            self.absences.get_deferral_end(successor.id, || self.get_last_heard(gossip, successor)).is_none();
+        // A node that has slept has overheard no pings, but has noticed who took no turn after its return.
+        let cutoff = node.progress.get_presence_cutoff(node.now, roster.voters.len());
+        let is_silent = |voter: &Voter| voter.id == successor.id || self.get_last_heard(gossip, voter) < Some(cutoff);
+        if is_first_timeout && self.can_defer_suspension(node, gossip, is_silent) {
+            tracing::debug!(voter = ?successor.id, "deferring the suspension of a voter that does not answer");
+            self.absences.record_timeout(context.now, successor.id);
+            context.push_effect(Effect::AnotherStep);
+        } else {
+            tracing::debug!(voter = ?successor.id, "waking the group because a voter does not answer");
+            self.detector.mark_silent(context.now, successor.id);
+            context.submit_item(Item::ReportSilence(vec![successor.id]));
+        }
+    }
+
     fn ping_successor(&mut self, context: &mut Context, gossip: &Gossip, successor: &Voter) {
         let ping_interval = MIN_PING_INTERVAL.max(gossip.get_round_trip());
         if let Some(heard_at) = self.get_last_heard(gossip, successor).filter(|&time| time > self.silent_since) {
             (self.silent_since, self.ping_count) = (heard_at, 0);
         }
         while context.check_timer(self.silent_since + self.silence_timeout + ping_interval * self.ping_count) {
+            if self.ping_count == 0 {
+                self.first_ping_at = context.now;
+            }
             if self.ping_count == MAX_PING_COUNT {
-                tracing::debug!(voter = ?successor.id, "waking the group because a voter does not answer");
-                self.detector.mark_silent(context.now, successor.id);
-                context.submit_item(Item::ReportSilence(vec![successor.id]));
+                self.handle_ping_timeout(context, gossip, successor);
                 (self.silent_since, self.ping_count) = (context.now, 0);
             } else {
                 // After a pause of this process, the pings must still be spread over time.

@@ -4,6 +4,7 @@ mod archive;
 mod certificates;
 mod clock;
 mod conditions;
+mod deferred_suspension;
 mod expenses;
 mod hosts;
 mod membership;

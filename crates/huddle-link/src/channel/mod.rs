@@ -716,6 +716,10 @@ impl ChannelEstimator {
         self.compute_offered_load() > 1.0 || self.unheard_contender_count > 1.0
     }
 
+    pub fn compute_member_fraction(&self) -> f64 {
+        self.load.other_groups.compute_equal_fraction(self.neighbors.len() + 1)
+    }
+
     pub fn get_topology(&self) -> Topology {
         Topology { medium: self.medium, voter_count: self.voter_count, neighbor_count: self.neighbors.len() }
     }

@@ -1,0 +1,12 @@
+# Bug 1620: one flooder that is not marked starves strict syncs (open)
+
+- **Found by** campaign seed 77003050: 43 members at 5 transfers/s, a dozen of which sleep for seconds at a time, and one voter with `valid_flood`.
+- **Symptom.** Members that wake around the flood's start stay in `catching_up` or `resuming`. After 900 s two of them were three epochs behind. Every payment became final
+  through carriers, and no promise about money was violated.
+- **Trace.** The channel is 77% full, below the 95% at which a [flooder is marked](../../docs/protocol/link.md#floods), so voters of every rank keep answering its requests.
+  The three returners have failed an attempt, so each sends strict requests to a server of its own. One got about two symbols per second, and needed 10 s for a state of 8.5 kB.
+  It never received that checkpoint's anchors and signatures, and was then sent the state of a later checkpoint.
+- **Cause (inferred).** The scheduler divides the `Sync` class equally among its senders, and the flooder's requests make many voters senders.
+- **Possible fixes.** Mark a flooder by its share of the requests, whatever the airtime. Or charge the answers to one requester as one sender.
+- **Frequency.** Six pauses among 43 members with one such flooder converged on two seeds of two, with catch-ups of at most 8 s.
+- **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.
