@@ -29,7 +29,6 @@ fn measure_airtime_ratio(driver: &mut Driver<Simulation>, delay_s: u64) -> f64 {
 
 /// Five voters of each group are out of range for `OUTAGE_S`. The groups must be idle 40 s after their return.
 #[test]
-#[should_panic(expected = "bug 1500")]
 fn six_groups_without_payments_become_idle_after_a_short_outage() {
     let mut driver = create_driver(&Scenario::parse(SCENARIO, &[]).unwrap()).unwrap();
     driver.form_groups().unwrap();
