@@ -57,6 +57,8 @@ pub(crate) enum Effect {
     PullEvent(EventRef),
     /// An input of the rule for creating an event has changed.
     CreationRuleStale,
+    /// Another member has pinged this voter.
+    OverheardPing(VoterId),
     /// Consensus must stop citing this voter, which has forked.
     ExposeVoter(VoterId),
     /// The group's voters have certified two histories.

@@ -15,7 +15,6 @@ mod commit_pipeline;
 mod config;
 mod context;
 mod creator;
-mod crowding;
 mod debts;
 mod dormancy;
 mod engine;

@@ -1,6 +1,7 @@
 //! Decides when this voter creates an event, and which of its own entries and signatures the event holds.
 
 pub(crate) mod budget;
+pub(crate) mod crowding;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -151,6 +151,7 @@ impl Engine {
                 Effect::SaltedEntry(operation) => self.freshness.record_salted_entry(operation),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
                 Effect::CreationRuleStale => self.creator.mark_stale(),
+                Effect::OverheardPing(voter) => self.monitor.record_ping(self.now, self.ledger.roster(), voter),
                 Effect::ExposeVoter(voter) => self.consensus.expose_voter(voter),
                 Effect::HaltForConflict => self.halt("conflicting_certificates", CONFLICT_MESSAGE.to_owned()),
                 Effect::ResetCarrySchedule => self.carry_schedule = Default::default(),

@@ -358,7 +358,6 @@ impl Engine {
     }
 
     pub(super) fn handle_ping(&mut self, sender: Sender, voter: VoterId) {
-        self.monitor.record_ping(self.now, self.ledger.roster(), voter);
         with_context!(self, |context| answer_ping(context, sender, voter));
         with_context!(self, |context| self.replacement.relay_ping(context, sender, voter));
     }

@@ -20,7 +20,7 @@ pub(crate) use self::missing_voters::{Attendance, compute_quorum_shortfall};
 pub(crate) use self::replacement::ReplacementMonitor;
 pub(crate) use self::watchdog::Watchdog;
 use crate::context::{Context, Effect};
-use crate::crowding::has_few_payments;
+use crate::creator::crowding::has_few_payments;
 use crate::message::Message;
 use crate::node_view::NodeView;
 use crate::presence::RangePings;
@@ -260,5 +260,7 @@ impl Monitor {
 pub(crate) fn answer_ping(context: &mut Context, sender: Sender, voter: VoterId) {
     if context.status.voter == Some(voter) && !context.ledger.is_closed() {
         context.send_message(Recipient::Member(sender.member), Message::Pong);
+    } else {
+        context.push_effect(Effect::OverheardPing(voter));
     }
 }
