@@ -171,3 +171,24 @@ No change brought 26 flooders of 80 near the other attacks. p99 of `valid_flood`
 - A stalled member does not seek another side of a forker's sequence that it already holds, although a peer may have decided
   with it. No run has shown that case for certain.
 - `flood` offers 10% of the channel, which is eight equal shares at 80 members.
+
+## The test of each behavior
+
+[The safety page](../docs/safety.md#dishonest-senders) has the responses.
+
+| A member | Test |
+| --- | --- |
+| Skips one of its events, so that all later ones wait | `a_gap_that_nobody_can_fill_costs_few_requests_and_no_catch_up` |
+| Runs far ahead in its own chain | The same |
+| Shows an event to one voter only | `an_event_that_one_voter_holds_is_requested_from_that_voter` |
+| Encodes an event in a second way | `an_event_is_accepted_in_its_canonical_encoding_only`, `a_voter_that_keeps_sending_a_second_encoding_does_not_stop_the_group` |
+| Forks below the frontier | `a_citation_of_another_side_of_an_ordered_event_exposes_the_forker`, `a_late_fork_that_only_a_partitioned_member_hears_leads_to_an_expulsion` |
+| Sends wrong symbols | `a_member_that_has_verified_no_event_adopts_the_suspects_of_the_group` |
+| Forks against a pruned or skipped event | `a_citation_of_another_side_of_a_pruned_event_exposes_the_forker`, `a_member_that_skips_its_side_of_a_fork_by_a_checkpoint_exposes_the_forker` |
+| Forks across a partition | `fork_is_exposed_after_random_partitions_and_restarts` |
+| Forks behind a gap in its chain | `a_fork_under_a_retired_id_whose_chain_has_a_gap_is_exposed` |
+| Floods the channel | `a_flood_neither_stalls_the_group_nor_hides_a_fork` |
+| Floods pulls | `a_flood_of_requests_gets_bounded_service` |
+| Sends invalid events under other members' addresses | `invalid_events_under_the_addresses_of_members_delay_no_payment` |
+| Serves false anchors | `second_sync_avoids_the_source_of_anchors_that_no_block_followed` |
+| Floods catch-up, or serves wrong or slow data | `crates/huddle-catchup/tests/catch_up` |

@@ -60,7 +60,9 @@ Only the chosen options were built, so the figures of the others are arithmetic 
 
 ## Measurements
 
-[The ledger's page](../docs/protocol/ledger.md#sale-requests) has the table: a purchase executes in 142, 154 and 153 µs after 1, 10,000 and 100,000 customers, nearly all of it in two signatures.
+With 1 to 100,000 earlier customers the snapshot has 298 to 791 bytes. At 100,000 the sales index loads in 0.7 s, and the statement has 30 MB and verifies in 15 s
+(`cargo bench --profile dev -p huddle-ledger --bench sales`, one core of a loaded Intel Xeon server). An entry of the index has about 48 bytes.
+A purchase executes in 142, 154 and 153 µs after 1, 10,000 and 100,000 customers, nearly all of it in two signatures.
 A first request has 182 bytes, a later one 116, and a share with one result 95.
 
 Whole engines on a lossless simulated link, with a new customer for each purchase, gave these means in one run each. The CPU time includes the customer and the test's harness.

@@ -87,7 +87,8 @@ pub enum EntryResult {
 pub struct AccountLabel {
     /// Index of the account within the group.
     pub id: u32,
-    /// The account's key. Absent if the account is archived and this node lacks its record.
+    /// The account's key. Absent if the account is archived and this node lacks its record, and for a refund's ticket
+    /// while the sale is in a gap of this node's log.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub key: Option<PublicKey>,
     /// Display name that the member chose. It may be empty and need not be unique.
