@@ -176,7 +176,7 @@ async fn vendor_continues_after_its_archived_stalls_with_their_blocks_and_taking
                 crate::CHALLENGE
             ))
             .await;
-        let settlement = fixture.settle_market().await;
+        let settlement = fixture.settle_market(&["Uma", "Vic"]).await;
         assert_eq!(["Tacos", "Beer"].map(|name| get_payout(&settlement, name)), [2500 + 3200 + 2500, 500]);
         let tickets = settlement["currencies"][0]["tickets"].as_array().unwrap();
         assert!(tickets.iter().all(|ticket| ticket["amounts"]["overdraft"] == 0), "{tickets:?}");

@@ -6,6 +6,7 @@ mod archives;
 mod common;
 mod golden;
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use common::{CommandOutput, Network, Phone, build_command};
@@ -55,33 +56,56 @@ impl Fixture {
         self.run_command(&format!("{line} --json")).await.expect_json(0)
     }
 
-    /// Release 0.4.1 recorded no block, so this first records the one that its stall has entered.
-    async fn settle_market(&self) -> Value {
+    /// Returns the id of the group of the statement at `path`.
+    async fn read_group_id(&self, path: &str) -> String {
+        self.run_json(&format!("verify {path}")).await["group_ids"][0].as_str().unwrap().to_owned()
+    }
+
+    /// Release 0.4.1 recorded no block, so this first records the one that its stall has entered. `unanswered_tills`
+    /// names the tills that must be reported because they have not signed the challenge.
+    async fn settle_market(&self, unanswered_tills: &[&str]) -> Value {
         let blocked_ticket = self.find_cell("market/tickets.csv", 2, "huddle-ticket:");
         self.run_json(&format!("issuer block {blocked_ticket} --key market/issuer.key --decisions decisions.csv"))
             .await;
+        let (mut unclosed_ids, mut unanswered_ids) = (BTreeSet::new(), BTreeSet::new());
+        for till in ["Sam", "Uma", "Vic"] {
+            let id = self.read_group_id(&format!("market/statements/{till}.json")).await;
+            unanswered_ids.extend(unanswered_tills.contains(&till).then(|| id.clone()));
+            unclosed_ids.insert(id);
+        }
         let issuer = self.read_text("market/issuer.txt");
         let lists = "--tickets market/tickets.csv --vendors market/vendors.csv --decisions decisions.csv";
-        self.settle_archives(&format!("settle market/statements --issuer {issuer} {lists} --challenge {CHALLENGE}"))
-            .await
+        let line = format!("settle market/statements --issuer {issuer} {lists} --challenge {CHALLENGE}");
+        self.settle_archives(&line, unclosed_ids, unanswered_ids).await
     }
 
     async fn settle_statements(&self) -> Value {
         let issuer = self.read_text("issuer.txt");
         let line = format!("settle statements --issuer {issuer} --tickets tickets.csv --stalls stalls.csv");
-        self.settle_archives(&line).await
+        let unclosed_id = self.read_group_id("statements/TiaStall.json").await;
+        self.settle_archives(&line, [unclosed_id].into(), BTreeSet::new()).await
     }
 
-    /// Runs the `settle` command `line`. Each fixture has an unclosed archive, whose statement may lack sales (bug 911),
-    /// so the exit status must be 3 until `--lost-stall` names each, and the payouts must not depend on that.
-    async fn settle_archives(&self, line: &str) -> Value {
-        let incomplete = self.run_command(&format!("{line} --json")).await.expect_json(3);
-        let sources = incomplete["stale_sources"].as_array().unwrap().iter();
-        let unanswered = sources.clone().filter_map(|each| each["unanswered_stalls"].as_array()).flatten();
-        let ids = sources.filter_map(|each| each.get("stall")).chain(unanswered);
-        let options = Vec::from_iter(ids.map(|id| format!("--lost-stall {}", id.as_str().unwrap())));
-        let complete = self.run_json(&format!("{line} {}", options.join(" "))).await;
-        assert_eq!(complete["currencies"], incomplete["currencies"]);
+    /// Runs the `settle` command `line`, which must report exactly `unclosed_ids` and `unanswered_ids`. The statement of an
+    /// unclosed archive may lack sales (bug 911), so the exit status must be 3 until `--lost-stall` names each, also when no
+    /// stall is unanswered. The payouts must not depend on that.
+    async fn settle_archives(
+        &self,
+        line: &str,
+        unclosed_ids: BTreeSet<String>,
+        unanswered_ids: BTreeSet<String>,
+    ) -> Value {
+        let settle_with_lost_stalls = async |ids: &BTreeSet<String>, expected_status| {
+            let options = String::from_iter(ids.iter().map(|id| format!(" --lost-stall {id}")));
+            self.run_command(&format!("{line}{options} --json")).await.expect_json(expected_status)
+        };
+        let incomplete = settle_with_lost_stalls(&BTreeSet::new(), 3).await;
+        assert_eq!(list_stale_stalls(&incomplete), [unclosed_ids.clone(), unanswered_ids.clone()]);
+        let answered = settle_with_lost_stalls(&unanswered_ids, 3).await;
+        assert_eq!(list_stale_stalls(&answered), [&unclosed_ids - &unanswered_ids, BTreeSet::new()]);
+        assert!(answered["stale_sources"].as_array().unwrap().iter().all(|each| each.get("vendor").is_none()));
+        let complete = settle_with_lost_stalls(&unclosed_ids, 0).await;
+        assert_eq!([&answered["currencies"], &complete["currencies"]], [&incomplete["currencies"]; 2]);
         complete
     }
 
@@ -112,6 +136,14 @@ fn assert_extends(actual: &Value, expected: &Value, path: &str) {
     }
 }
 
+/// Returns the ids that `settlement` reports as not closed, and those that it reports as unanswered.
+fn list_stale_stalls(settlement: &Value) -> [BTreeSet<String>; 2] {
+    let sources = settlement["stale_sources"].as_array().unwrap().iter();
+    let unanswered = sources.clone().filter_map(|each| each["unanswered_stalls"].as_array()).flatten();
+    let parse_id = |id: &Value| id.as_str().unwrap().to_owned();
+    [sources.filter_map(|each| each.get("stall")).map(parse_id).collect(), unanswered.map(parse_id).collect()]
+}
+
 fn get_payout(settlement: &Value, name: &str) -> Value {
     let payouts = settlement["currencies"][0]["payouts"].as_array().unwrap();
     payouts.iter().find(|payout| payout["name"] == name).map_or(json!(0), |payout| payout["amount"].clone())
@@ -127,7 +159,8 @@ async fn files_verify_and_settle_as_they_did() {
         assert_extends(&fixture.settle_statements().await, &fixture.read_json("settlement/settlement.json"), release);
     }
     let fixture = Fixture::unpack(&["v4.1"]).await;
-    let mut settlement = fixture.settle_market().await;
+    // Sam and Vic's vendor has no closing statement, so only its stalls are reported.
+    let mut settlement = fixture.settle_market(&["Uma"]).await;
     // Release 0.4.1 listed the reserved value of the blocked ticket as its leftover: bug 804.
     let book = &mut settlement["currencies"][0];
     let index = book["tickets"].as_array().unwrap().iter().position(|ticket| ticket["hold"] == "blocked").unwrap();
