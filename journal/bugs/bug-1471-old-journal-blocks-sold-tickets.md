@@ -5,5 +5,5 @@
 - **Symptom.** It blocked the sold tickets too, and no stall can undo a block. `gate report` listed them as unsold with exit status 0. Only `gate sell` refused the pair,
   and it sold the last ticket again if the journal lacked just that sale.
 - **Fix.** The batch marks each sale, and all three commands refuse a journal that lacks one.
-- **What remains.** A copy of the batch from before the sales has no marks, so with an old or empty journal it still blocks sold tickets. The guide says to use the cashier's own two files.
-- **Test.** `journal_that_lacks_the_latest_sale_blocks_and_reports_nothing`.
+- **What remains.** A copy of the batch from before the sales has no marks, so with an old or empty journal it still blocks sold tickets. Those two files are the same whether or not the gate has sold since. The guide says to use the cashier's own two files.
+- **Test.** `journal_that_lacks_the_latest_sale_blocks_and_reports_nothing`. For the rest, `batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket` is expected to fail.

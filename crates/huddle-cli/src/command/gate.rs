@@ -2,6 +2,7 @@
 //!
 //! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row and its mark in the batch are durable
 //! before the ticket's secret is shown. So a journal that lacks a marked ticket is refused. The batch keeps the secrets of only the unsold tickets and of the latest sale.
+//! A ticket's `blocked` mark in the batch is durable before its block is signed, and no sale takes such a ticket.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -12,14 +13,14 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{check_absent, is_header_only, lock_parent_directory, read_sheet, write_file};
-use super::format::format_table;
+use super::files::{DirectoryLock, check_absent, is_header_only, lock_parent_directory, read_sheet, write_file};
+use super::format::{format_code, format_table};
 use super::issuer::SigningOptions;
 use super::membership::render_qr_code;
 use super::output::{Unsuccessful, build_error};
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text, format_time, is_unambiguous_text};
 
-/// Holds `sold` or `unsold`. Only a batch has it.
+/// Holds a [`TicketState`]. Only a batch has it.
 const STATE_COLUMN: &str = "gate_state";
 const BATCH_HEADER: [&str; 6] = ["cashier", "amount", "currency", "ticket_key", "ticket", STATE_COLUMN];
 const JOURNAL_HEADER: [&str; 7] = ["sold_at", "sale_id", "cashier", "amount", "currency", "ticket_key", "ticket"];
@@ -85,7 +86,10 @@ impl BatchCommand {
         });
         write_file(&self.journal_file, encode_sheet(&JOURNAL_HEADER, Vec::<Vec<String>>::new()))?;
         check_absent(&self.output_file)?;
-        write_file(&self.output_file, encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_row(false))))?;
+        write_file(
+            &self.output_file,
+            encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_row(TicketState::Unsold))),
+        )?;
         let total: i128 = values.iter().copied().map(i128::from).sum();
         let text = format!(
             "Issued {} in {} tickets to {}.",
@@ -95,6 +99,15 @@ impl BatchCommand {
         );
         context.output.print_value(&json!({ "row_count": values.len(), "total": total }), text)
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum TicketState {
+    Unsold,
+    Sold,
+    /// It was unsold when `huddle issuer block-list --add-unsold` read the batch.
+    Blocked,
 }
 
 #[derive(Clone)]
@@ -112,8 +125,8 @@ impl BatchEntry {
         vec![cashier, currency.format_amount(*value), currency.code().to_owned(), key.to_string(), self.text.clone()]
     }
 
-    fn format_row(&self, is_sold: bool) -> Vec<String> {
-        [self.format_cells(), vec![if is_sold { "sold" } else { "unsold" }.to_owned()]].concat()
+    fn format_row(&self, state: TicketState) -> Vec<String> {
+        [self.format_cells(), vec![format_code(&state)]].concat()
     }
 
     fn has_secret(&self) -> bool {
@@ -131,6 +144,8 @@ struct Drawer {
     entries: Vec<BatchEntry>,
     /// The `sale_id` of each sold ticket.
     sales: BTreeMap<PublicKey, String>,
+    /// The unsold tickets that must not be sold.
+    blocked_keys: BTreeSet<PublicKey>,
     /// The journal's header and rows, which a sale keeps.
     journal_rows: Vec<Vec<String>>,
 }
@@ -147,20 +162,22 @@ pub struct GateFiles {
 
 impl Drawer {
     fn read(batch_file: &Path, journal_file: &Path) -> Result<Self> {
-        let (mut keys, mut marked_keys) = (BTreeSet::new(), BTreeSet::new());
+        let [mut keys, mut marked_keys, mut blocked_keys] = [(); 3].map(|()| BTreeSet::new());
         let entries = read_sheet(batch_file, "ticket", |sheet| {
             let parse_ticket =
                 |text: &str| ListedTicket::parse_any_form(text).map(|listed| (listed.ticket, text.to_owned()));
             let (tickets, cashiers) =
                 (sheet.parse_column("ticket", parse_ticket)?, sheet.parse_column("cashier", str::parse)?);
-            let is_sold = |text: &str| match text.to_lowercase().as_str() {
-                "sold" => Ok(true),
-                "unsold" => Ok(false),
-                _ => Err("expected sold or unsold"),
+            let parse_state = |text: &str| match text.to_lowercase().as_str() {
+                "sold" => Ok(TicketState::Sold),
+                "unsold" => Ok(TicketState::Unsold),
+                "blocked" => Ok(TicketState::Blocked),
+                _ => Err("expected sold, unsold or blocked"),
             };
-            let marks = sheet.parse_column(STATE_COLUMN, is_sold)?;
-            for ((row, (ticket, _)), is_sold) in sheet.rows.iter().zip(&tickets).zip(marks) {
-                marked_keys.extend(is_sold.then_some(ticket.key));
+            let states = sheet.parse_column(STATE_COLUMN, parse_state)?;
+            for ((row, (ticket, _)), state) in sheet.rows.iter().zip(&tickets).zip(states) {
+                marked_keys.extend((state == TicketState::Sold).then_some(ticket.key));
+                blocked_keys.extend((state == TicketState::Blocked).then_some(ticket.key));
                 ensure!(keys.insert(ticket.key), row.build_error("an earlier row has the same ticket"));
                 ensure!(
                     ticket.currency == tickets[0].0.currency,
@@ -173,8 +190,8 @@ impl Drawer {
                 .map(|((ticket, text), cashier)| BatchEntry { cashier, ticket, text })
                 .collect())
         })?;
-        let mut drawer =
-            Self { entries, sales: BTreeMap::new(), journal_rows: vec![JOURNAL_HEADER.map(str::to_owned).into()] };
+        let journal_rows = vec![JOURNAL_HEADER.map(str::to_owned).into()];
+        let mut drawer = Self { entries, sales: BTreeMap::new(), blocked_keys, journal_rows };
         if !is_empty_journal(journal_file) {
             drawer.read_journal(journal_file, &keys)?;
         }
@@ -217,12 +234,14 @@ impl Drawer {
         &self.entries[0].ticket.currency
     }
 
-    /// Returns the batch in which the ticket with `latest_key` is the only sold one with its secret.
-    fn encode_batch(&self, latest_key: &PublicKey) -> Vec<u8> {
+    /// Returns the batch in which the ticket with `latest_key` is the only sold one with its secret. `None` erases no secret.
+    fn encode_batch(&self, latest_key: Option<&PublicKey>) -> Vec<u8> {
         let format_row = |entry: &BatchEntry| match &entry.ticket.key {
-            key if key == latest_key => entry.format_row(true),
-            key if self.sales.contains_key(key) => entry.redact().format_row(true),
-            _ => entry.format_row(false),
+            key if Some(key) == latest_key => entry.format_row(TicketState::Sold),
+            key if self.sales.contains_key(key) && latest_key.is_none() => entry.format_row(TicketState::Sold),
+            key if self.sales.contains_key(key) => entry.redact().format_row(TicketState::Sold),
+            key if self.blocked_keys.contains(key) => entry.format_row(TicketState::Blocked),
+            _ => entry.format_row(TicketState::Unsold),
         };
         encode_sheet(&BATCH_HEADER, self.entries.iter().map(format_row))
     }
@@ -242,9 +261,19 @@ impl Drawer {
     }
 }
 
-/// Returns the keys of the tickets in `batch_file` that `journal_file` does not list.
-pub fn list_unsold_tickets(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
-    Ok(Drawer::read(batch_file, journal_file)?.iter_unsold().map(|entry| entry.ticket.key).collect())
+fn lock_drawer(journal_file: &Path) -> Result<DirectoryLock> {
+    lock_parent_directory(journal_file)
+        .with_context(|| format!("cannot lock the directory of {}", journal_file.display()))
+}
+
+/// Marks the tickets in `batch_file` that `journal_file` does not list as blocked, and returns their keys.
+pub fn mark_unsold_tickets_blocked(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
+    let _lock = lock_drawer(journal_file)?;
+    let mut drawer = Drawer::read(batch_file, journal_file)?;
+    let keys = Vec::from_iter(drawer.iter_unsold().map(|entry| entry.ticket.key));
+    drawer.blocked_keys.extend(&keys);
+    write_file(batch_file, drawer.encode_batch(None))?;
+    Ok(keys)
 }
 
 /// Sell tickets from a cashier's batch, and reconcile the drawer
@@ -297,8 +326,7 @@ fn sell_ticket(
     amount: &str,
     id: &str,
 ) -> Result<(BatchEntry, bool)> {
-    let _lock = lock_parent_directory(journal_file)
-        .with_context(|| format!("cannot lock the directory of {}", journal_file.display()))?;
+    let _lock = lock_drawer(journal_file)?;
     let drawer = Drawer::read(batch_file, journal_file)?;
     let value = parse_amount(drawer.get_currency(), amount)?;
     let is_repeated =
@@ -313,19 +341,21 @@ fn sell_ticket(
             format!("sale {id:?} sold ticket {key}, whose secret a later sale has erased; the operator can reissue it");
         ensure!(entry.has_secret(), build_error("invalid_argument", cause));
         // A crash may have followed the journal's row.
-        write_file(batch_file, drawer.encode_batch(&key))?;
+        write_file(batch_file, drawer.encode_batch(Some(&key)))?;
         return Ok((entry.clone(), false));
     }
-    let Some(entry) = drawer.iter_unsold().find(|entry| entry.ticket.value == value) else {
-        let message = format!(
-            "the batch has no unsold ticket of {}; see `huddle gate report`",
-            drawer.get_currency().format_money(value)
-        );
+    let iter_candidates = || drawer.iter_unsold().filter(|entry| entry.ticket.value == value);
+    let Some(entry) = iter_candidates().find(|entry| !drawer.blocked_keys.contains(&entry.ticket.key)) else {
+        let money = drawer.get_currency().format_money(value);
+        let message = match iter_candidates().next() {
+            Some(_) => format!("the operator has blocked the batch's unsold tickets of {money}; ask for a new batch"),
+            None => format!("the batch has no unsold ticket of {money}; see `huddle gate report`"),
+        };
         return Err(build_error("sold_out", message));
     };
     ensure!(entry.has_secret(), build_error("invalid_argument", "--batch is a copy without secrets"));
     write_file(journal_file, drawer.encode_journal(entry, id))?;
-    write_file(batch_file, drawer.encode_batch(&entry.ticket.key))?;
+    write_file(batch_file, drawer.encode_batch(Some(&entry.ticket.key)))?;
     Ok((entry.clone(), true))
 }
 

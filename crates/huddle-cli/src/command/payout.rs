@@ -226,7 +226,10 @@ impl BatchView<'_> {
         let overpayments =
             self.lines.iter().filter(|each| each.overpaid > 0).map(|LineView { line, overpaid, .. }| {
                 let amount = line.payee.currency.format_money(*overpaid);
-                format!("OVERPAID \"{}\" ({}) by {amount}, which later batches deduct", line.name, line.payee.key)
+                let (kind, key) = (format_code(&line.payee.kind), line.payee.key);
+                let label =
+                    if line.name.as_str().is_empty() { key.to_string() } else { format!("\"{}\" ({key})", line.name) };
+                format!("OVERPAID {kind} {label} by {amount}, which later batches deduct")
             });
         sections.extend(overpayments.chain(self.notices.iter().cloned()).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")

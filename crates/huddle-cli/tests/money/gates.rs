@@ -129,3 +129,37 @@ async fn batch_is_refused_as_a_file_of_sold_tickets() {
         assert!(get_error_message(output, "invalid_csv").contains("pass its journal"));
     }
 }
+
+const BLOCK_UNSOLD: &str =
+    "issuer block-list --key issuer.key --output blocks.bin --journal journal.csv --json --add-unsold";
+
+/// Bug 1660.
+#[tokio::test]
+async fn gate_sells_no_ticket_that_was_blocked_as_unsold() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    let sell_ticket = async |options: &str| operator.run_command(format!("gate sell 20 {options} {FILES}")).await;
+    let sale = sell_ticket("--id first").await.expect_json(0);
+    for _ in 0..2 {
+        assert_eq!(operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await.expect_json(0)["block_count"], 2);
+        assert_eq!(sell_ticket("--id first").await.expect_json(0)["ticket"], sale["ticket"]);
+        assert!(get_error_message(sell_ticket("").await, "sold_out").contains("has blocked"));
+    }
+    let report = operator.run_command(format!("gate report {FILES} --drawer 20")).await.expect_json(0);
+    assert_eq!([&report["sold"], &report["unsold"]], [2000, 4000]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 1471")]
+async fn batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    let [old_batch, old_journal] =
+        ["ann.csv", "journal.csv"].map(|name| std::fs::read(operator.get_path(name)).unwrap());
+    let sale = operator.run_command(format!("gate sell 20 {FILES}")).await.expect_json(0);
+    operator.write_file("copy.csv", old_batch);
+    operator.write_file("journal.csv", old_journal);
+    operator.run_command(format!("{BLOCK_UNSOLD} copy.csv")).await.expect_json(0);
+    let decisions = operator.read_csv("huddle-decisions.csv");
+    assert!(decisions.iter().all(|row| sale["ticket_key"] != row["id"]), "bug 1471: a sold ticket is blocked");
+}

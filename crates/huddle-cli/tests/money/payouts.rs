@@ -133,3 +133,19 @@ async fn vendors_own_commission_outlasts_its_column() {
     festival.save_statement("Bar").await;
     assert_eq!(festival.run_payout("--json").await.expect_json(0)["lines"][0]["pay"], 1800);
 }
+
+/// Bug 1661: the notice read `OVERPAID ""`.
+#[tokio::test]
+async fn overpaid_ticket_is_named_by_its_kind_and_key() {
+    let festival = Festival::start().await;
+    let (operator, key) = (&festival.operator, &festival.ticket["ticket_key"]);
+    let customer = festival.serve_new_customer("Ada", &festival.ticket["ticket"], "40").await;
+    festival.save_statement("Bar").await;
+    let group_id = festival.till.run_line("status").await["group_id"].take();
+    let options = format!("--final --lost-stall {} {}", group_id.as_str().unwrap(), operator.challenge_option);
+    festival.run_payout(&format!("--new-journal {options}")).await.expect_text(0);
+    customer.run_line(festival.format_purchase("20").await).await;
+    festival.close_stall("Bar").await;
+    let text = festival.run_payout(&options).await.expect_text(0);
+    assert!(text.contains(&format!("OVERPAID ticket {key} by 20.00 EUR")), "{text}");
+}
