@@ -3,6 +3,8 @@
 - **Found by** two browser tests of refunds, in CI.
 - **Symptom.** After `history`, a refund and `wake` in quick succession, the customer lacked the refund until its next refresh: 6 of 12 rounds on real processes.
 - **Cause.** A share does not name its query, and the till answers each retry.
-- **Fix.** For 400 ms after an answer, the customer ignores shares about the same subject. None of 12 rounds missed the refund, and that `wake` took about 500 ms instead of 330.
-  A duplicate that is later still has the old effect. A nonce in the query would end that, but changes the wire format.
-- **Test.** `refresh_ignores_a_duplicate_of_the_previous_answer`.
+- **First fix.** For 400 ms after an answer, the customer ignored shares about the same subject. A later duplicate still had the old effect, and so did the answer to a refresh that was still running.
+- **Fix.** A poll for an answer that can change has a nonce, and the voter seals an echo of it into the same share. Each wake renews the nonce. The timer is gone.
+  That costs 4 bytes per poll and 13 per answer. A purchase's own frames are unchanged, because its first result is final.
+- **Not chosen.** Sealing the answer under the nonce saves the echo, but a share about a sale is also its receipt, which must open under the sale's id.
+- **Tests.** `refresh_ignores_a_duplicate_of_the_previous_answer` and `refresh_ignores_answers_that_were_read_before_it_started`.

@@ -1,8 +1,8 @@
 //! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
 
 use huddle_types::{
-    Epoch, ExchangeKey, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, ResultShare, RosterDigest, SaleId,
-    SaleRequest, SecretKey, Signature, TicketRevocation, Verifier,
+    Epoch, ExchangeKey, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, ResultShare, ResultSubject, RosterDigest,
+    SaleId, SaleRequest, SecretKey, Signature, TicketRevocation, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,27 @@ pub enum Part {
         /// The voters whose shares the customer has.
         answered: VoterSet,
     },
+    /// Like [`Self::Poll`], for an answer that can change. Only a share with the [`Echo`] of `subject` and `nonce` answers it.
+    Refresh {
+        /// The question.
+        subject: Subject,
+        /// The voters whose shares the customer has.
+        answered: VoterSet,
+        /// New whenever the customer needs a later answer.
+        nonce: Nonce,
+    },
+}
+
+/// Tells the polls of one [`Subject`] apart.
+pub type Nonce = [u8; 4];
+
+/// Shows that a share's answer about a subject was read after the [`Part::Refresh`] with this nonce had arrived.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct Echo(pub Subject, pub Nonce);
+
+impl ResultSubject for Echo {
+    type Answer = ();
+    const KIND: u8 = 4;
 }
 
 /// What a share can answer.

@@ -7,7 +7,7 @@ use huddle_types::{
     StallCode,
 };
 
-use crate::frame::{SourceQuery, Subject, VoterSet};
+use crate::frame::{Echo, Nonce, SourceQuery, Subject, VoterSet};
 use crate::{Output, TrustedRoster};
 
 /// How many shares wait for the roster that verifies them.
@@ -38,7 +38,7 @@ impl Question {
         if let Self::Sale(_, request) = self { Some(request) } else { None }
     }
 
-    pub fn is_answered_by(&self, share: &ResultShare) -> bool {
+    fn is_answered_by(&self, share: &ResultShare) -> bool {
         match self {
             Self::Sale(id, _) => share.find_answer(id).is_some(),
             Self::Source(query) => share.find_answer(&query.signature).is_some(),
@@ -52,6 +52,8 @@ pub(crate) struct Inquiry {
     pub question: Question,
     /// Whether the device has a result of the request, and asks only for its refunds.
     pub has_result: bool,
+    /// Present unless it asks for a request's first result, which never changes.
+    pub nonce: Option<Nonce>,
     /// Whether the stall may lack the request, so that a poll would only cost time.
     pub should_send_request: bool,
     /// When it was due, if it is a request that has just been signed.
@@ -74,6 +76,7 @@ impl Inquiry {
         Self {
             question,
             has_result: false,
+            nonce: None,
             should_send_request,
             submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
@@ -83,6 +86,17 @@ impl Inquiry {
             shares,
             unverified_shares,
         }
+    }
+
+    pub fn is_answered_by(&self, share: &ResultShare) -> bool {
+        let has_echo = |nonce| share.find_answer(&Echo(self.question.get_subject(), nonce)).is_some();
+        self.question.is_answered_by(share) && self.nonce.is_none_or(has_echo)
+    }
+
+    /// Drops the shares so far, and accepts only answers to polls with `nonce`.
+    pub fn set_nonce(&mut self, nonce: Nonce) {
+        (self.shares, self.unverified_shares) = Default::default();
+        self.nonce = Some(nonce);
     }
 
     pub fn has_shares(&self) -> bool {

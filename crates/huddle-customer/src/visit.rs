@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
-    Destination, GroupId, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
+    Destination, GroupId, Hash, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
     SaleReceipt, SaleRequest, SaleResult, SecretKey, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier,
     codec,
 };
@@ -15,7 +15,7 @@ use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::frame::{Frame, Open, Part, Query, Service, SourceQuery, Subject};
+use crate::frame::{Frame, Nonce, Open, Part, Query, Service, SourceQuery, Subject};
 use crate::inquiry::{Inquiry, Question};
 use crate::presence::{PRESENCE_TIMEOUT, Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
@@ -23,9 +23,6 @@ use crate::seal::Session;
 
 /// Just exceeds the round trip of a radio with 70 ms of latency. An earlier retry would double the answers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
-/// A share does not name its query. For this long after an answer, a share about the same subject may answer an earlier
-/// query, so a new inquiry ignores it.
-const DUPLICATE_ANSWER_WINDOW: Duration = Duration::from_millis(400);
 /// A request's first carrier may miss it, and the second waits for one more link delay.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// At 20% loss each way and 10% collisions, one exchange in a hundred needs more attempts. Later ones back off.
@@ -148,8 +145,8 @@ pub struct Visit {
     /// While a purchase is unsigned: the earliest time for the next `Hello`, and how many are unanswered.
     hello: Option<(Instant, u32)>,
     inquiries: BTreeMap<Subject, Inquiry>,
-    /// When the [`DUPLICATE_ANSWER_WINDOW`] of each recently answered subject ends.
-    duplicate_deadlines: BTreeMap<Subject, Instant>,
+    /// The last nonce that an inquiry was given. It starts at a random value, so that it differs from those of earlier visits.
+    last_nonce: u32,
     /// The sources with an applied purchase here, whose grants the stall therefore has.
     known_sources: BTreeSet<PaymentSource>,
     /// The address of each voter that has sent an [`Open`] or a share.
@@ -158,6 +155,11 @@ pub struct Visit {
     active_at: Instant,
     outputs: VecDeque<Output>,
     transmits: VecDeque<Transmit>,
+}
+
+fn advance_nonce(last_nonce: &mut u32) -> Nonce {
+    *last_nonce = last_nonce.wrapping_add(1);
+    last_nonce.to_le_bytes()
 }
 
 impl Visit {
@@ -176,7 +178,7 @@ impl Visit {
             presence: Presence::default(),
             hello: None,
             inquiries: BTreeMap::new(),
-            duplicate_deadlines: BTreeMap::new(),
+            last_nonce: u32::from_le_bytes(Hash::compute("huddle/refresh-nonce", &seed).truncate()),
             known_sources: BTreeSet::new(),
             voter_peers: BTreeMap::new(),
             active_at: Instant::default(),
@@ -236,23 +238,23 @@ impl Visit {
 
     /// Asks for the refunds of the applied `request`. Its deadline does not prolong the retries.
     pub fn query_refunds(&mut self, now: Instant, request: SaleRequest) {
-        self.add_inquiry(now, Question::from_request(&self.group, request), false).has_result = true;
+        self.add_refresh(now, Question::from_request(&self.group, request)).has_result = true;
     }
 
     /// Asks what the stall has recorded of `source`, whose secret key is `key`. If `net_drawn` is below the device's own
     /// sum, a sale was refunded.
     pub fn query_source(&mut self, now: Instant, source: PaymentSource, key: &SecretKey) {
-        self.add_inquiry(now, Question::Source(SourceQuery::sign(&self.group, source, key)), false);
+        self.add_refresh(now, Question::Source(SourceQuery::sign(&self.group, source, key)));
     }
 
     /// Asks whether any device of the customer's key has a result for the purchase `id`.
     pub fn query_purchase(&mut self, now: Instant, id: PurchaseId) {
-        self.add_inquiry(now, Question::Purchase(id), false);
+        self.add_refresh(now, Question::Purchase(id));
     }
 
     /// Asks whether the customer's `key` has joined the stall, and so may have paid it as a member.
     pub fn query_account(&mut self, now: Instant, key: PublicKey) {
-        self.add_inquiry(now, Question::Account(key), false);
+        self.add_refresh(now, Question::Account(key));
     }
 
     fn add_inquiry(&mut self, now: Instant, question: Question, should_send_request: bool) -> &mut Inquiry {
@@ -263,10 +265,22 @@ impl Visit {
         self.inquiries.entry(question.get_subject()).or_insert(Inquiry::new(now, question, should_send_request))
     }
 
+    /// Asks `question`, whose answer can change, unless it is outstanding.
+    fn add_refresh(&mut self, now: Instant, question: Question) -> &mut Inquiry {
+        let nonce = advance_nonce(&mut self.last_nonce);
+        let inquiry = self.add_inquiry(now, question, false);
+        inquiry.nonce.get_or_insert(nonce);
+        inquiry
+    }
+
     /// Retries everything at once and without backoff, because the user has scanned the code again or the device has woken.
+    /// An answer that can change then counts only if the stall has read it after this call.
     pub fn restart_retries(&mut self, now: Instant) {
         (self.active_at, self.answered_at, self.hello) = (now, now, self.hello.map(|_| (now, 0)));
         self.inquiries.values_mut().for_each(|inquiry| (inquiry.due_at, inquiry.attempt_count) = (Some(now), 0));
+        for inquiry in self.inquiries.values_mut().filter(|inquiry| inquiry.nonce.is_some()) {
+            inquiry.set_nonce(advance_nonce(&mut self.last_nonce));
+        }
     }
 
     /// Returns whether no purchase waits and nothing is unanswered.
@@ -354,11 +368,7 @@ impl Visit {
 
     fn handle_share(&mut self, now: Instant, peer: PeerId, share: &ResultShare) {
         self.handle_voter_traffic(peer);
-        self.duplicate_deadlines.retain(|_, deadline| *deadline > now);
-        let is_answered = |(subject, inquiry): (&Subject, &Inquiry)| {
-            (!self.duplicate_deadlines.contains_key(subject) && inquiry.question.is_answered_by(share))
-                .then_some(*subject)
-        };
+        let is_answered = |(subject, inquiry): (&Subject, &Inquiry)| inquiry.is_answered_by(share).then_some(*subject);
         let subjects = Vec::from_iter(self.inquiries.iter().filter_map(is_answered));
         let has_stopped = self.inquiries.values().any(|inquiry| inquiry.due_at.is_none());
         if subjects.is_empty() && !has_stopped && !self.presence.is_confirmed_by(now, share) {
@@ -387,9 +397,7 @@ impl Visit {
         if is_verified && !subjects.is_empty() {
             self.answered_at = now;
         }
-        self.finish_inquiries(subjects.clone());
-        let finished = subjects.into_iter().filter(|subject| !self.inquiries.contains_key(subject));
-        self.duplicate_deadlines.extend(finished.map(|subject| (subject, now + DUPLICATE_ANSWER_WINDOW)));
+        self.finish_inquiries(subjects);
     }
 
     fn handle_roster_proof(&mut self, proof: RosterProof) {
@@ -549,7 +557,12 @@ impl Visit {
             },
             _ => {
                 let quorum = self.roster.as_ref().map_or(0, |roster| roster.get_voters().get_quorum());
-                Part::Poll { subject, answered: inquiry.get_answered_voters(quorum) }
+                let answered = inquiry.get_answered_voters(quorum);
+                inquiry.nonce.map_or(Part::Poll { subject, answered }, |nonce| Part::Refresh {
+                    subject,
+                    answered,
+                    nonce,
+                })
             }
         };
         let is_request = matches!(part, Part::Request { .. });

@@ -10,7 +10,7 @@ mod shares;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_customer::frame::{Frame, Open, Part, Query, RosterHint, SaleHint, Service, Subject};
+use huddle_customer::frame::{Frame, Nonce, Open, Part, Query, RosterHint, SaleHint, Service, Subject};
 use huddle_customer::{PRESENCE_TIMEOUT, StallSecret};
 use huddle_ledger::{CLOCK_TOLERANCE_S, Ledger};
 use huddle_store::{Result as StoreResult, Store};
@@ -155,8 +155,12 @@ impl Till {
                 Part::Revocation(revocation) => items.extend(
                     Some(Item::RevokeTicket(Box::new(revocation.clone()))).filter(|item| ledger.has_effect(item)),
                 ),
-                Part::Poll { answered, .. } if has_roster && answered.contains(own_index) => {}
-                Part::Poll { subject, .. } => unknown_sales.extend(self.handle_poll(ledger, customer, *subject)),
+                Part::Poll { answered, .. } | Part::Refresh { answered, .. }
+                    if has_roster && answered.contains(own_index) => {}
+                Part::Poll { subject, .. } => unknown_sales.extend(self.handle_poll(ledger, customer, *subject, None)),
+                Part::Refresh { subject, nonce, .. } => {
+                    unknown_sales.extend(self.handle_poll(ledger, customer, *subject, Some(*nonce)))
+                }
             }
         }
         let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
@@ -209,7 +213,7 @@ impl Till {
         let (ledger, terms) = (context.ledger, &request.terms);
         let id = terms.compute_sale_id(ledger.group());
         if ledger.find_sale_result(terms).is_some() {
-            self.shares.request_answer(Subject::Sale(id), Some(terms.clone()), customer);
+            self.shares.request_answer((Subject::Sale(id), None), Some(terms.clone()), customer);
             return None;
         }
         if let Some(pending) = self.pending.get_mut(&id).filter(|sale| sale.is_held || sale.event.is_some()) {
@@ -230,7 +234,13 @@ impl Till {
     }
 
     /// Returns the hint of `subject` if it is a sale that this voter has never seen.
-    fn handle_poll(&mut self, ledger: &Ledger, customer: Destination, subject: Subject) -> Option<SaleHint> {
+    fn handle_poll(
+        &mut self,
+        ledger: &Ledger,
+        customer: Destination,
+        subject: Subject,
+        nonce: Option<Nonce>,
+    ) -> Option<SaleHint> {
         if let Subject::Sale(id) = subject
             && ledger.sales().find_request(&id).is_none()
         {
@@ -239,7 +249,7 @@ impl Till {
             return None;
         }
         if !matches!(subject, Subject::Source(query) if !query.verify(ledger.group(), &DirectVerifier)) {
-            self.shares.request_answer(subject, None, customer);
+            self.shares.request_answer((subject, nonce), None, customer);
         }
         None
     }
@@ -300,7 +310,7 @@ impl Till {
                 pending.and_then(|sale| sale.customer).or(self.is_broadcast.then_some(Destination::Broadcast));
             customer
                 .into_iter()
-                .for_each(|customer| self.shares.request_answer(Subject::Sale(sale.id), None, customer));
+                .for_each(|customer| self.shares.request_answer((Subject::Sale(sale.id), None), None, customer));
         }
     }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_customer::frame::Subject;
+use huddle_customer::frame::{Echo, Nonce, Subject};
 use huddle_ledger::Ledger;
 use huddle_types::{
     Destination, IndexHead, IndexMark, Instant, ResultShare, ResultSubject, SaleTerms, SealedResult, VoterKeys,
@@ -20,6 +20,9 @@ const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_SHARE_RESULTS: usize = 40;
 const MAX_QUESTION_COUNT: usize = 512;
 
+/// A subject, and the nonce that its answer must echo.
+type Question = (Subject, Option<Nonce>);
+
 /// Seals one answer with the mark of its share.
 type Answer = Box<dyn Fn(&IndexMark) -> SealedResult + Send + Sync>;
 
@@ -31,22 +34,22 @@ fn bind_answer<S: ResultSubject<Answer: Send + Sync> + Send + Sync + 'static>(su
 struct Answers {
     head: IndexHead,
     voters: VoterKeys,
-    results: Vec<(Subject, Option<Answer>)>,
+    results: Vec<(Question, Option<Answer>)>,
 }
 
 #[derive(Default)]
 pub(super) struct ShareQueue {
     /// Each with the request's terms, if it may have a result without a record, and its receiver.
-    questions: BTreeMap<Subject, (Option<SaleTerms>, Destination)>,
+    questions: BTreeMap<Question, (Option<SaleTerms>, Destination)>,
     staged: Option<Answers>,
     durable: Option<Answers>,
     next_share_at: Instant,
 }
 
 impl ShareQueue {
-    pub fn request_answer(&mut self, subject: Subject, terms: Option<SaleTerms>, customer: Destination) {
+    pub fn request_answer(&mut self, question: Question, terms: Option<SaleTerms>, customer: Destination) {
         if self.questions.len() < MAX_QUESTION_COUNT {
-            self.questions.insert(subject, (terms, customer));
+            self.questions.insert(question, (terms, customer));
         }
     }
 
@@ -71,7 +74,7 @@ impl ShareQueue {
             })
         };
         let results =
-            self.questions.iter().map(|(&subject, (terms, _))| (subject, read_answer(subject, terms.as_ref())));
+            self.questions.iter().map(|(&question, (terms, _))| (question, read_answer(question.0, terms.as_ref())));
         (!self.questions.is_empty()).then(|| Answers {
             head: sales.head(),
             voters: ledger.roster().into(),
@@ -97,11 +100,14 @@ impl ShareQueue {
         self.next_share_at =
             context.now + MAX_SHARE_INTERVAL.min(SHARE_INTERVAL_PER_VOTER * voters.as_slice().len() as u32);
         let mut batches: Vec<(Destination, Vec<(Subject, Answer)>)> = Vec::new();
-        for (subject, result) in results {
-            let (Some((_, customer)), Some(result)) = (self.questions.remove(&subject), result) else { continue };
-            match batches.iter_mut().find(|(each, batch)| *each == customer && batch.len() < MAX_SHARE_RESULTS) {
-                Some((_, batch)) => batch.push((subject, result)),
-                None => batches.push((customer, vec![(subject, result)])),
+        for (question @ (subject, nonce), result) in results {
+            let (Some((_, customer)), Some(result)) = (self.questions.remove(&question), result) else { continue };
+            let echo = nonce.map(|nonce| bind_answer(Echo(subject, nonce), ()));
+            let answers = Vec::from_iter([result].into_iter().chain(echo).map(|answer| (subject, answer)));
+            let has_room = |batch: &Vec<_>| batch.len() + answers.len() <= MAX_SHARE_RESULTS;
+            match batches.iter_mut().find(|(each, batch)| *each == customer && has_room(batch)) {
+                Some((_, batch)) => batch.extend(answers),
+                None => batches.push((customer, answers)),
             }
         }
         let (group, clock_s) = (context.ledger.group(), context.clock_s.unwrap_or(context.ledger.get_block_clock_s()));

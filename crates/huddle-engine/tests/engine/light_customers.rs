@@ -444,6 +444,43 @@ fn next_visit_learns_of_a_refund() {
     assert_eq!(stall.wait_for_result(), SaleResult::Applied { position, refunded: 30 });
 }
 
+/// Bug 1425: a refresh took a late duplicate of an earlier answer, also if that refresh was still running.
+#[test]
+fn refresh_ignores_answers_that_were_read_before_it_started() {
+    for (is_sale, is_first_answered) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut stall = Stall::open(1);
+        let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+        stall.submit_request(&request);
+        let SaleResult::Applied { position, .. } = stall.wait_for_result() else { panic!() };
+        let start_refresh = |stall: &mut Stall| {
+            let (now, key) = (stall.network.now, issue_ticket(0).seed.to_secret_key());
+            match is_sale {
+                true => stall.get_visit().query_refunds(now, request.clone()),
+                false => stall.get_visit().query_source(now, request.terms.draws[0].source, &key),
+            }
+            stall.get_visit().restart_retries(now);
+        };
+        stall.muted.extend((!is_first_answered).then_some(0));
+        start_refresh(&mut stall);
+        stall.run_for(Duration::from_secs(2));
+        assert_eq!(std::mem::take(&mut stall.outputs).len(), usize::from(is_first_answered));
+        let earlier_indices = Vec::from_iter((0..stall.sent.len()).filter(|&index| stall.sent[index].0 == 0));
+        let refund = Request::Refund { position, amount: Some(30), reference: String::new() };
+        stall.network.devices[0].engine.submit(stall.network.now, "refund".parse().unwrap(), refund).unwrap();
+        stall.run_for(Duration::from_secs(2));
+
+        stall.muted.clear();
+        start_refresh(&mut stall);
+        earlier_indices.into_iter().for_each(|index| stall.deliver_datagram(index));
+        let refunded = match stall.wait_for(|stall| stall.outputs.pop()) {
+            Output::SourceStatus { status, .. } => 100 - status.net_drawn,
+            Output::Answered { result, .. } => result.get_returned_amount(100),
+            output => panic!("unexpected {output:?}"),
+        };
+        assert_eq!(refunded, 30, "is_sale = {is_sale}, is_first_answered = {is_first_answered}");
+    }
+}
+
 /// Bug 974: the retries lasted until the request's deadline.
 #[test]
 fn query_for_refunds_stops_once_the_stall_has_been_silent_for_10_s() {
