@@ -134,6 +134,17 @@ for (const secondAmount of ["5", "6"]) {
   });
 }
 
+test("with a code whose customers join, the card says that two orders of one amount count as one", async (context) => {
+  const { till, customer, code } = await openStallWithLedger(context);
+  const page = await customer.openWallet();
+  await startUnansweredPurchase(till, customer, code, "5");
+  await payCode(page, code, "5");
+  await page.locator(".order.pending").getByText("Both count as one payment").waitFor();
+  till.isIsolated = false;
+  await page.locator(".order.final").getByText("Both count as one payment").waitFor();
+  await waitForText(page, "Left on your ticket44.00 EUR");
+});
+
 test("a price code that a lost store paid is named after the restore", async (context) => {
   const { till, customer, code } = await openStall(context);
   await customer.runLine(`buy ${code} 1`);

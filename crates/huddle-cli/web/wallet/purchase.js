@@ -26,6 +26,11 @@ import { fetchPurchases, findEarlierPurchase, findPaidPrice } from "./visit.js";
 const FUNDS_POLL_INTERVAL_MS = 500;
 /** The node gave the purchase up because another one of this account was paid. */
 const REPEAT_REASONS = ["already_paid", "earlier_purchase_applied"];
+const MERGED_ORDER_TEXT =
+  "You sent this amount again while it was pending. Both count as one payment, so for a second order pay again once it is paid.";
+
+/** @type {Set<string>} The pending purchases without a price code that a later form has repeated. */
+const repeatedIds = new Set();
 
 export const HELD_VALUE_TEXT =
   "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement.";
@@ -148,6 +153,7 @@ export async function openPurchaseForm(code, preview, ticket) {
         // A new submission would also be paid if the pending one became final just before the node got it. Without a price
         // code only the user knows whether it is a second order, which the node pays beside the first only at a visited stall.
         const isSameCode = getPayment(earlier.submission.request)?.reference === (reference ?? "");
+        if (isSameCode && !price && !isVisit) repeatedIds.add(earlier.submission.id);
         if (isSameCode && (price || !isVisit)) return earlier.submission;
         isFurtherOrder = Boolean(isVisit);
       }
@@ -315,13 +321,21 @@ export function createPurchaseCard(group) {
       initial ? each.id === initial.id : !ignoredIds.includes(each.id) && hasFailedAfter(each, entries[0]),
     ) ??
     (initial && !entry ? { ...initial, state: /** @type {const} */ ("pending") } : undefined);
-  if (submission)
-    return createUnpaidCard(group, submission.state, getPayment(submission.request)?.amount, submission.reason);
+  /** @type {(card: HTMLElement | undefined, isMerged: boolean) => HTMLElement | undefined} */
+  const markMergedOrder = (card, isMerged) => {
+    if (isMerged) card?.append(createElement("p", {}, MERGED_ORDER_TEXT));
+    return card;
+  };
+  if (submission) {
+    const card = createUnpaidCard(group, submission.state, getPayment(submission.request)?.amount, submission.reason);
+    return markMergedOrder(card, submission.state === "pending" && repeatedIds.has(submission.id));
+  }
   if (!entry) return undefined;
   if (entry.order_number && !document.hidden && !document.querySelector("dialog[open]"))
     acknowledgeSubmissions([...submissions.map(({ id }) => id), getAttemptId(entry)]);
+  const isMerged = repeatedIds.has(entry.submission_id ?? "") || (repeat?.reason === "already_paid" && !repeatedCode);
   return entry.order_number
-    ? createOrderCard(group, entry)
+    ? markMergedOrder(createOrderCard(group, entry), isMerged)
     : createUnpaidCard(group, entry.result, entry.amount, entry.reason);
 }
 
