@@ -9,3 +9,5 @@
 - **Not chosen.** Voters that attest their unordered joins too would miss one that only a voter outside that quorum holds.
 - **Limit.** A key without an account can order nothing. If its new store's invite is refused, it halts with `join_rejected` although a voter may hold a lost store's valid `Join`. Joining again continues that account.
 - **Test.** `member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply`.
+
+The limit's test, `key_without_an_account_reads_join_rejected_only_if_no_join_of_a_lost_store_applies`, is expected to fail.

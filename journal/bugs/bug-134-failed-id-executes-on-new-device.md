@@ -12,3 +12,5 @@
 
 **The remainder is a limit,** according to the design referee, a model. A withdrawal out of range sends nothing, so a device with only the key has the same input as for a new id, which must execute.
 No result is contradicted. A user who took "Not sent" as final and paid cash still pays twice by repeating that id there.
+
+The limit's test, `id_that_was_withdrawn_out_of_range_does_not_execute_on_a_device_with_only_the_key`, is expected to fail.

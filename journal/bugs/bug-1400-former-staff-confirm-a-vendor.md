@@ -7,3 +7,5 @@
 - **Test.** `answer_of_former_staff_does_not_replace_that_of_the_till`.
 - **Limit.** A device whose first stall is in no file is unknown, so it is not asked. For the same reason such a device may open a stall that accepts a reissued ticket.
   Nothing can reach a device that nobody knows; the replacement carries the block to that stall, and the loss is at most the reissued amount.
+
+The limit's test, `reissued_ticket_is_refused_by_a_stall_that_no_file_names`, is expected to fail.

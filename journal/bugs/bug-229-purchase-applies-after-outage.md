@@ -37,3 +37,5 @@
 The first fix at first did not cover sale requests, and the tester's script failed again. With the carrier's clock query it passed, but 60 s of `market` went from p99 1.9 to 2.1 s
 to 2.8 to 3.8 s, and `arena` from 10 to 27 s. The ledger now holds a request until a quorum has ordered, timely events that descend from it: the option above that was not built.
 [Small stalls](../small-stalls.md#the-quorum-check-of-bug-229) has the comparison. Tests: `huddle-ledger/tests/ledger/sale_witnesses.rs` and `request_that_reaches_no_quorum_before_its_deadline_lapses`.
+
+The limit's test, `late_payment_of_the_printed_code_of_several_voters_is_refunded`, is expected to fail.

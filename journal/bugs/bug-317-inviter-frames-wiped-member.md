@@ -46,3 +46,5 @@ The member can still sign a checkpoint of the false branch, so a proof of confli
 | Ids of 64 bits with longer tags | A reference to an event grows from 40 to 48 bytes, and an event holds up to 128. |
 | A random value in each signed header, and in the roster | Negligible odds, but it changes rosters, fork proofs, debit evidence and three encodings of events. |
 | Sign each event together with the entry that admitted its voter id | The branch can replay that entry. |
+
+The limit's test, `stores_with_equal_tags_sign_under_different_ids_on_two_branches`, is expected to fail.

@@ -17,3 +17,5 @@ is a safe refusal that every operator can satisfy. Scripts must now pass it.
 - **The second stall ran on another device, which is lost.** The first device saves its statement again after the event, and has never heard of that stall. No file differs, so only the vendor can tell.
   The guide says to ask. An operator can also issue one vendor identity per device.
 - **Without `--vendors`,** `settle` cannot know of any vendor that handed in nothing. The leftovers are then always provisional unless `--stalls` lists every stall, and the status covers only the files.
+
+The limit's test, `sale_at_a_stall_that_no_file_names_leaves_the_leftovers_provisional`, is expected to fail.

@@ -787,6 +787,20 @@ fn member_on_a_new_device_does_not_vote_under_its_former_id_on_the_branch_of_a_d
     assert_ne!(get_member_voter_id(&network), former_id);
 }
 
+/// Equal seeds give both stores of the member one tag, as 1 in 4,096 pairs of seeds do.
+#[test]
+#[should_panic(expected = "bug 317")]
+fn stores_with_equal_tags_sign_under_different_ids_on_two_branches() {
+    let [real, branch] = ["real", "branch"].map(|id| {
+        let mut network = Network::form_group(2);
+        network.complete_transfer(1, id, 0, 1);
+        network
+    });
+    let [status, branch_status] = [&real, &branch].map(|each| each.devices[1].engine.get_status(each.now));
+    assert!(status.group_id == branch_status.group_id && status.log_head != branch_status.log_head);
+    assert_ne!(get_member_voter_id(&real), get_member_voter_id(&branch), "bug 317");
+}
+
 #[test]
 fn wiped_member_does_not_sign_under_its_former_id_on_the_branch_of_a_dishonest_inviter() {
     let mut network = Network::form_group(1);

@@ -299,6 +299,25 @@ fn member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply()
     }
 }
 
+#[test]
+#[should_panic(expected = "bug 1215")]
+fn key_without_an_account_reads_join_rejected_only_if_no_join_of_a_lost_store_applies() {
+    let mut scenario = Scenario::new();
+    scenario.topology = Topology::MemberWithNeighbor;
+    scenario.wait_until(Scenario::has_neighbor_carried_join);
+    scenario.topology = Topology::NeighborIsolated;
+    scenario.wipe_store(false);
+    scenario.wait_for_phase(Phase::Halted);
+    assert_eq!(
+        scenario.network.devices[MEMBER].engine.get_status(scenario.network.now).fault.unwrap().code,
+        "join_rejected"
+    );
+    scenario.topology = Topology::Connected;
+    scenario.run_for(Duration::from_secs(30));
+    let (members, key) = (scenario.network.devices[0].engine.list_members(), derive_key(MEMBER).get_public_key());
+    assert!(members.iter().all(|member| member.key != key), "bug 1215");
+}
+
 /// Bug 1300. Only a join that gives a role needs an unused invite.
 #[test]
 fn former_host_reads_why_its_rejoin_with_a_used_invite_is_refused() {

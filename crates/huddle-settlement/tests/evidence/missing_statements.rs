@@ -299,6 +299,29 @@ fn stall_that_was_opened_after_the_last_export_leaves_the_leftovers_provisional(
     assert!(settle_files(&[&file], &terms).has_provisional_leftovers());
 }
 
+/// The device of the second stall is lost, and the first one's has never heard of it.
+#[test]
+#[should_panic(expected = "bug 803")]
+fn sale_at_a_stall_that_no_file_names_leaves_the_leftovers_provisional() {
+    let (mut stall, bearer) = (open_stall(0), issue_ticket(0, 50));
+    close_group(&mut stall, FOUNDER);
+    spend_ticket(&mut open_stall(1), &bearer, FOUNDER);
+    let terms = Terms { issued_tickets: vec![bearer.ticket], ..create_challenge_terms() };
+    let settlement = settle_files(&[&export_answer(&stall, FOUNDER, attest_challenge(CHALLENGE))], &terms);
+    assert!(!settlement.are_leftovers_final, "bug 803");
+}
+
+#[test]
+#[should_panic(expected = "bug 1400")]
+fn reissued_ticket_is_refused_by_a_stall_that_no_file_names() {
+    let (mut stall, bearer) = (open_stall(0), issue_ticket(0, 50));
+    block_ticket(&mut stall, 0);
+    let terms = Terms { blocked_tickets: [bearer.ticket.key].into(), ..create_vendor_terms() };
+    assert_eq!(compute_leftover(&[&export_statement(&mut stall, FOUNDER)], &terms), Ok((50, vec![])));
+    assert!(stall.join_by_ticket(&bearer).is_err());
+    assert!(open_stall(1).join_by_ticket(&bearer).is_err(), "bug 1400");
+}
+
 /// Bug 971.
 #[test]
 fn export_by_a_fast_clock_does_not_make_the_leftovers_final() {

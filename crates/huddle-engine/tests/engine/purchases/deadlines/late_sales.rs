@@ -80,19 +80,33 @@ impl Stall {
         !was_shown.contains(&true)
     }
 
-    /// Returns a stall of four voters whose device 0 has just stored the late payment of its price code.
-    fn create_late_sale() -> Self {
+    /// Returns a stall of four voters that has just stored a late payment, of the price code of `seller` if that is given.
+    fn delay_lunch(seller: Option<usize>) -> Self {
         let mut stall = Self::open_idle(4);
         let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
         disks.iter().for_each(|disk| disk.set_full(true));
-        stall.sign_lunch(Some(0));
+        stall.sign_lunch(seller);
         stall.network.run_for(Duration::from_secs(90));
         disks.iter().for_each(|disk| disk.set_full(false));
         assert_eq!(stall.wait_for_result("lunch"), "applied");
         stall.network.run_for(Duration::from_secs(10));
+        stall
+    }
+
+    /// Returns a stall of four voters whose device 0 has just stored the late payment of its price code.
+    fn create_late_sale() -> Self {
+        let stall = Self::delay_lunch(Some(0));
         assert!(stall.get_late_lunch(0).is_refund_automatic);
         stall
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 229")]
+fn late_payment_of_the_printed_code_of_several_voters_is_refunded() {
+    let mut stall = Stall::delay_lunch(None);
+    assert!((0..stall.customer).any(|index| stall.find_lunch(index).unwrap().late_sale.is_some()));
+    assert!(stall.is_refunded_after_delay(), "bug 229");
 }
 
 #[test]

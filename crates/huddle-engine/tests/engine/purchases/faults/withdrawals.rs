@@ -99,6 +99,16 @@ fn voided_id_keeps_its_result_on_a_device_with_only_the_key() {
     assert_eq!((stall.get_submission("unheard"), stall.get_takings()), (view, 300));
 }
 
+#[test]
+#[should_panic(expected = "bug 134")]
+fn id_that_was_withdrawn_out_of_range_does_not_execute_on_a_device_with_only_the_key() {
+    let mut stall = open_visited_stall();
+    stall.withdraw_purchase("unheard");
+    stall.move_key();
+    stall.try_purchase("unheard", 700).unwrap();
+    assert_ne!(stall.wait_for_final_result("unheard"), "applied", "bug 134");
+}
+
 /// Bug 717.
 #[test]
 fn paid_id_gets_no_result_out_of_range_on_a_device_with_only_the_key() {
