@@ -42,6 +42,6 @@ The device simulation's `debts` oracle passed 1,864 seeds with 580 continuations
 ## Not done
 
 - The ledger accepts a closed account's decline, and the engine refuses to submit it. It would have to wake a node that has left, and keep that request from withdrawal.
-- If a restored store signs other entries with the same nonces, a holder keeps the first chain until the ledger decides. The provisional views differ meanwhile.
+- If a restored store signs other entries with the same nonces, a holder keeps the first chain until the ledger decides. The provisional views differ meanwhile ([1664](bugs/bug-1664-provisional-views-differ-after-a-restore.md)).
 - Carried entries never leave the state. Each commit clones the open requests, which may now be 4,096 more; that is not measured.
 - Only hosts invite. While all are away, the others can add a guest or continue in a new group.

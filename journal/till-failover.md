@@ -54,4 +54,4 @@ Seeds 1430000 to 1432999 then found [bug 1424](bugs/bug-1424-standby-backs-off-o
 - On UDP unicast the code must hold another staff device's address, so it must be printed after they have joined.
 - Order numbers of two counters can coincide. On the command line, every command but `invite`, `stall price`, `stall sales` and `stall reopen` needs `--group` after a failover.
 - A failover stall has its own [ticket cap](../docs/operator-guide.md#2-open-the-stalls).
-- A restored till does not redirect the customers of its own old stall: [bug 1476](bugs/bug-1476-restored-till-does-not-redirect.md).
+- A standby that has met no holder of a block list, or has not heard of the close, still sells: bugs [1662](bugs/bug-1662-failover-stall-accepted-listed-tickets.md) and [1663](bugs/bug-1663-standby-sells-after-an-unheard-close.md).

@@ -15,6 +15,8 @@ mod history;
 mod observation;
 mod oracles;
 mod report;
+#[cfg(test)]
+mod scenarios;
 mod scheduler;
 mod setup;
 mod world;

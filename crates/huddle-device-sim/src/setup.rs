@@ -27,6 +27,10 @@ pub fn create_world(seed: u64) -> World {
         latency_ms: rng.random_range(5.0..50.0),
         ..RadioConfig::default()
     };
+    create_world_with_radio(rng, config)
+}
+
+pub fn create_world_with_radio(mut rng: Rng, config: RadioConfig) -> World {
     let description = format!("{:?} radio with loss {} and {:.0} ms", config.medium, config.loss, config.latency_ms);
     let scheduler = Arc::new(Scheduler::new(Radio::new(config, rng.random()).expect("the settings are valid")));
     let observed_scheduler = scheduler.clone();
@@ -99,17 +103,23 @@ pub fn add_user(world: &mut World, vendor: Option<VendorId>) -> UserId {
 
 /// With four staff devices all of them vote, and with fewer only the till does.
 fn add_vendor(world: &mut World) {
+    let choice_count = if world.vendors.is_empty() { 7 } else { 4 };
+    add_vendor_with_staff(world, |rng| [1, 1, 2, 2, 3, 4, 4][rng.random_range(0..choice_count)]);
+    if world.rng.random_bool(0.4) {
+        stalls::reopen_stall(world);
+    }
+}
+
+/// Adds a vendor with one stall, whose till is the first of the new users.
+pub fn add_vendor_with_staff(world: &mut World, draw_staff_count: impl FnOnce(&mut Rng) -> usize) {
     let vendor = world.vendors.len();
     let (name, seed) =
         (Name::parse_required(&format!("vendor{vendor}")).expect("the name is valid"), KeySeed(world.rng.random()));
     world.vendors.push(VendorIdentity::issue(name, get_currency(), Genesis::DEFAULT_DRAW_LIMIT, seed, &world.issuer));
-    let staff_count = [1, 1, 2, 2, 3, 4, 4][world.rng.random_range(0..if vendor == 0 { 7 } else { 4 })];
+    let staff_count = draw_staff_count(&mut world.rng);
     let staff = Vec::from_iter((0..staff_count).map(|_| add_user(world, Some(vendor))));
     let group = stalls::open_stall_as(world, staff[0]).expect("cannot open the first stall");
     add_members(world, group, &staff[1..]);
-    if world.rng.random_bool(0.4) {
-        stalls::reopen_stall(world);
-    }
 }
 
 fn add_members(world: &mut World, group: GroupIndex, users: &[UserId]) {

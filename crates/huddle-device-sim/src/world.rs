@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_engine::Status;
-use huddle_node::{Device, Group, Node};
+use huddle_node::{Device, Group, Node, NodeConfig};
 use huddle_types::{
     BearerTicket, CustomerCode, GroupId, Instant, Invite, PublicKey, SecretKey, VendorIdentity, Verifier,
 };
@@ -51,6 +51,8 @@ pub struct SimulatedDevice {
     pub directory: PathBuf,
     /// `None` while the device is off.
     pub node: Option<Node>,
+    /// The [`NodeConfig::quota_bytes`] of its next start.
+    pub quota_bytes: u64,
 }
 
 /// What the users know of a group.
@@ -237,7 +239,12 @@ impl World {
     /// Adds a device of `owner` that is off and has no files.
     pub fn add_device(&mut self, owner: UserId) -> DeviceId {
         let directory = self.directory.path().join(self.devices.len().to_string());
-        self.devices.push(SimulatedDevice { owner, directory, node: None });
+        self.devices.push(SimulatedDevice {
+            owner,
+            directory,
+            node: None,
+            quota_bytes: NodeConfig::DEFAULT_QUOTA_BYTES,
+        });
         self.scheduler.add_device()
     }
 
@@ -258,7 +265,8 @@ impl World {
             clock_offset_ms: self.rng.random_range(-2000..2000),
         });
         let directory = self.devices[device].directory.clone();
-        let config = disk::build_node_config(&directory);
+        let config =
+            NodeConfig { quota_bytes: self.devices[device].quota_bytes, ..disk::build_node_config(&directory) };
         self.scheduler.lock_state().processes[device] =
             Some(Process { directory, started_at, crash_countdown, ..Process::default() });
         let result = self.scheduler.run_on_device(device, || Device::open(config, environment.clone(), environment));

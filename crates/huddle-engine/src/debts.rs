@@ -54,6 +54,16 @@ impl DebtReport {
             .cloned()
             .collect()
     }
+
+    /// Lists the positions of this group's final expenses that the own `key` has declined or withdrawn only in the group of `later`.
+    pub fn list_missing_cancellations(&self, key: &PublicKey, later: &Self) -> Vec<Position> {
+        let is_cancelled = |expense: &&CountedExpense| {
+            let cancellation = CarriedEntry { origin: expense.origin, action: CarriedAction::Cancel };
+            expense.can_cancel(key) && later.debts.has_carried_entry(key, &cancellation)
+        };
+        let positions = self.debts.iter_expenses().filter(is_cancelled).filter_map(|expense| expense.position);
+        positions.filter(|&position| position < self.final_length).collect()
+    }
 }
 
 /// Returns the carried entry with the effect of `entry`, which has no position in `ledger`, on who owes whom.
@@ -140,10 +150,7 @@ impl ViewBuilder<'_> {
             };
             shares.iter().map(build_share).collect()
         };
-        let is_party = |&(key, _): &(PublicKey, GroupId)| {
-            key == origin.author || expense.open_shares.iter().any(|(debtor, _)| *debtor == Party::Member(key))
-        };
-        let cancel_request = self.reader.filter(is_party).map(|(_, group)| match position {
+        let cancel_request = self.reader.filter(|(key, _)| expense.can_cancel(key)).map(|(_, group)| match position {
             Some(position) if group == origin.group => Request::CancelRequest { position },
             _ => Request::Carry { entry: CarriedEntry { origin, action: CarriedAction::Cancel } },
         });

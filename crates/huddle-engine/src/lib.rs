@@ -7,6 +7,7 @@ mod arrivals;
 mod beacons;
 #[cfg(feature = "uniffi")]
 pub mod bindings;
+mod block_list_sync;
 mod carry;
 mod chain_wait;
 mod clock;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::replication::{
     ChainMissing, Confirmation, GapQuery, GapReply, HandoverQuery, ReplicationMessage, Salt, Signed, SignedContent,
 };
+pub use crate::block_list_sync::BlockListMessage;
 pub use crate::pending_pool::PendingMessage;
 pub use crate::signer::Claim;
 pub use crate::signer::negotiation::{Agreement, Announcement, Ballot, Stage, UserConfirmation, VoterState};
@@ -65,6 +66,8 @@ pub enum Message {
     },
     /// Part of the exchange of signed entries while the group has no quorum.
     Pending(PendingMessage),
+    /// Part of the exchange of the issuer's block list among a stall's staff.
+    BlockList(BlockListMessage),
 }
 
 /// How far a node's ledger is. A greater value is further ahead.

@@ -1,12 +1,14 @@
 //! The prepaid tickets of a device, which all its engines share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use huddle_types::{Account, Amount, BearerTicket, GroupId, PublicKey, SignedRange, TicketRevocation};
+use huddle_types::{
+    Account, Amount, BearerTicket, BlockSegment, GroupId, Hash, PublicKey, SignedRange, TicketRevocation,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// A ticket, with the offsets that this device has signed over to groups and the value that came back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +206,21 @@ pub trait TicketStore: Send + Sync {
     /// Returns the entries of that list that may revoke the ticket with `key`. The caller verifies them.
     fn list_listed_blocks(&self, _issuer: &PublicKey, _key: &PublicKey) -> Vec<TicketRevocation> {
         Vec::new()
+    }
+
+    /// Returns the ids of the segments of that list that the device holds.
+    fn list_block_segment_ids(&self, _issuer: &PublicKey) -> BTreeSet<Hash> {
+        BTreeSet::new()
+    }
+
+    /// Returns the encoding of the segment `id`, unless it cannot be read.
+    fn read_block_segment(&self, _id: &Hash) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Durably adds the verified `segment`.
+    fn save_block_segment(&self, _segment: &BlockSegment) -> Result<()> {
+        Err(Error::Storage("this ticket store keeps no block list".to_owned()))
     }
 
     /// Returns whether another device has held this device's key, and so may have paid a stall as a customer without an account.

@@ -150,6 +150,11 @@ impl GroupDebts {
         }
     }
 
+    /// Iterates over this group's own expenses with a share that was not paid.
+    pub fn iter_expenses(&self) -> impl Iterator<Item = &CountedExpense> {
+        self.expenses.iter()
+    }
+
     /// Iterates over the copies that this group holds of other groups' entries.
     pub fn iter_copies(&self) -> impl Iterator<Item = (&EntryOrigin, &EntryCopy)> {
         self.carried_entries.iter().filter_map(|(_, _, entry)| match &entry.action {
@@ -197,6 +202,11 @@ impl VerifiedStatement {
 }
 
 impl CountedExpense {
+    /// Returns whether `key` is the author, or has an open share.
+    pub fn can_cancel(&self, key: &PublicKey) -> bool {
+        *key == self.origin.author || self.open_shares.iter().any(|(debtor, _)| *debtor == Party::Member(*key))
+    }
+
     /// Applies the cancellations by `senders`. Returns false if the author has withdrawn the expense.
     fn apply_cancellations(&mut self, senders: &BTreeSet<PublicKey>) -> bool {
         let is_declined =

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use huddle_types::{
     BlockSegment, DirectVerifier, Hash, KeyPrefix, PublicKey, Signature, TicketRevocation, codec, get_key_prefix,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::directory::{create_directory_durably, list_paths, write_private_file};
 use crate::error::Result;
@@ -22,12 +22,18 @@ struct IssuerBlocks {
 pub(crate) struct BlockStore {
     directory: PathBuf,
     by_issuer: RwLock<BTreeMap<PublicKey, IssuerBlocks>>,
+    /// A collector and other staff can deliver one segment at the same time.
+    write_lock: Mutex<()>,
 }
 
 impl BlockStore {
     /// Skips a damaged file, whose segment the next collector delivers again.
     pub fn open(data_directory: &Path) -> Self {
-        let store = Self { directory: data_directory.join(DIRECTORY_NAME), by_issuer: RwLock::default() };
+        let store = Self {
+            directory: data_directory.join(DIRECTORY_NAME),
+            by_issuer: RwLock::default(),
+            write_lock: Mutex::default(),
+        };
         for path in list_paths(&store.directory).unwrap_or_default() {
             let segment = std::fs::read(&path).ok().and_then(|bytes| codec::decode::<BlockSegment>(&bytes).ok());
             match segment.filter(|segment| segment.verify(&DirectVerifier)) {
@@ -47,13 +53,18 @@ impl BlockStore {
 
     /// Durably stores the verified `segment`.
     pub fn save_segment(&self, segment: &BlockSegment) -> Result<()> {
-        let id = segment.compute_id();
+        let (id, _guard) = (segment.compute_id(), self.write_lock.lock());
         if !self.list_segment_ids(&segment.issuer).contains(&id) {
             create_directory_durably(&self.directory)?;
             write_private_file(&self.directory.join(id.to_string()), &codec::encode(segment))?;
             self.insert_segment(segment);
         }
         Ok(())
+    }
+
+    /// Returns the encoding of the stored segment `id`.
+    pub fn read_segment(&self, id: &Hash) -> Option<Vec<u8>> {
+        std::fs::read(self.directory.join(id.to_string())).ok()
     }
 
     pub fn has_issuer(&self, issuer: &PublicKey) -> bool {

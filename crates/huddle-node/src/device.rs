@@ -1,5 +1,6 @@
 //! One device's groups, and the inputs that drive them.
 
+mod cancellations;
 mod collection;
 mod stalls;
 mod stores;
@@ -58,6 +59,7 @@ pub struct Device {
     /// `None` while the maintenance runs.
     next_maintenance: Mutex<Option<Instant>>,
     maintenance_worker: Box<dyn Worker>,
+    compared_lengths: Mutex<cancellations::ComparedLengths>,
     /// `None` until a collector is heard.
     collection_server: Mutex<Option<huddle_collector::Server>>,
 }
@@ -114,6 +116,7 @@ impl Device {
             context,
             quota_bytes: config.quota_bytes,
             is_open: Mutex::new(true),
+            compared_lengths: Mutex::default(),
             collection_server: Mutex::default(),
             stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
@@ -158,6 +161,7 @@ impl Device {
         {
             environment.schedule_deadline(deadline);
         }
+        self.carry_cancellations(&groups);
         self.start_maintenance();
     }
 
@@ -183,7 +187,12 @@ impl Device {
         self.groups.read().values().filter(|group| !group.is_reclaiming_space()).cloned().collect()
     }
 
-    pub(crate) fn enforce_quota(&self) -> Result<()> {
+    /// Fails unless the quota has room for another group. Only a device beyond its quota waits for the reclamation.
+    pub(crate) fn check_quota(&self) -> Result<()> {
+        if self.context.directory.measure_used_bytes()? > self.quota_bytes { self.enforce_quota() } else { Ok(()) }
+    }
+
+    fn enforce_quota(&self) -> Result<()> {
         enforce_quota(&self.context.directory, self.list_groups(), self.quota_bytes)
     }
 }

@@ -1,4 +1,5 @@
-//! Runs a [`Standby`] for each stall in which this device is one of several staff, and only the till votes.
+//! Runs a [`Standby`] for each stall in which this device is one of several staff, and only the till votes. So does a restored
+//! till for the stall that it has reopened.
 //!
 //! It has no timer unless a till is suspected or invites are due. Whatever writes a store runs on its worker: `node/failover.rs`.
 
@@ -65,6 +66,17 @@ fn find_rank(engine: &Engine, key: PublicKey) -> Option<Option<u32>> {
     let rank = others.iter().position(|member| member.key == key).map(|index| index as u32);
     let is_watched = matches!(&voters[..], [till] if rank.is_some() || till.key == key && !others.is_empty());
     (is_watched && !is_closing()).then_some(rank)
+}
+
+/// Returns whether this device is a till that cannot answer at the stall of `engine` because of a lost store, and has
+/// reopened that stall. It then redirects the customers itself.
+fn has_replaced_own_stall(device: &Device, engine: &Engine, now: Instant) -> bool {
+    let group_id = engine.get_genesis().compute_group_id();
+    let is_replaced = |vendor| device.read_known_stalls(vendor).has_own_successor(group_id);
+    engine.get_vendor_key().is_some_and(is_replaced) && !engine.has_ended() && engine.is_radio_on() && {
+        let status = engine.get_status(now);
+        status.voters == [status.key] && !status.is_current && status.store_notice.is_some()
+    }
 }
 
 impl Watch {
@@ -171,10 +183,12 @@ impl Failover {
         let (key, mut ranks, mut own_stalls) =
             (device.context.secret_key.get_public_key(), BTreeMap::new(), Vec::new());
         for group in device.list_responsive_groups() {
-            let read_role = |engine: &Engine, _| {
+            let read_role = |engine: &Engine, now| {
                 let genesis = engine.get_genesis();
                 let origin = genesis.get_failover_origin().filter(|_| genesis.founder == key && !engine.has_ended());
-                Ok((find_rank(engine, key), origin))
+                let rank =
+                    if has_replaced_own_stall(device, engine, now) { Some(Some(0)) } else { find_rank(engine, key) };
+                Ok((rank, origin))
             };
             let (rank, origin) = group.read(read_role).unwrap_or_default();
             own_stalls.extend(origin.map(|origin| (origin, group.get_id())));

@@ -309,10 +309,31 @@ impl Group {
         self.drive_engine(|engine, _| self.update_discovery(engine, addresses))
     }
 
-    /// Discards other members' entries if this node is no longer in the group, unless another member may need them.
+    /// Gives the members in range up to 4 s to confirm this device's copy of the log, if it has left or the group has closed.
+    pub(crate) fn recheck_confirmations(&self) {
+        let request_confirmations = |engine: &mut Engine, now| {
+            engine.request_confirmations(now);
+            Ok(())
+        };
+        // A group that is not running has no copy to confirm.
+        if self.update(request_confirmations).is_ok() {
+            let _ = self.block_on(self.wait_until(|engine| Ok((!engine.awaits_confirmations()).then_some(()))));
+        }
+    }
+
+    /// Discards other members' entries if this node is no longer in the group, unless another member may need them. It calls
+    /// [`Self::recheck_confirmations`] first, so the node's receive and timer threads must not call it.
     pub(crate) fn reclaim_space(&self) -> Result<()> {
-        let state = self.read(|engine, now| Ok((engine.get_phase(), engine.may_hold_last_copy(now))));
-        if !matches!(state, Ok((Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved, false))) {
+        let is_reclaimable = |engine: &Engine, now| {
+            Ok(matches!(engine.get_phase(), Phase::Left | Phase::JoinWithdrawn | Phase::Expelled | Phase::Dissolved)
+                && !engine.may_hold_last_copy(now)
+                && !engine.is_discard_complete()?)
+        };
+        if !self.read(is_reclaimable).unwrap_or(false) {
+            return Ok(());
+        }
+        self.recheck_confirmations();
+        if !self.read(is_reclaimable)? {
             return Ok(());
         }
         self.0.reclamation_count.fetch_add(1, Ordering::SeqCst);

@@ -239,7 +239,7 @@ impl Node {
             Ok(group) if !self.needs_new_store(&group)? => return Ok(group),
             result => result.ok(),
         };
-        self.device.enforce_quota()?;
+        self.device.check_quota()?;
 
         let context = &self.device.context;
         let new_path = context.directory.get_path(group_id, GroupFile::NewStore);

@@ -3,12 +3,13 @@
 //! A purchase changes only the store, so a restored file signs no offset twice and loses no returned value. A ticket
 //! without a record in the store came from another device, and is unverified.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use huddle_engine::{Error as EngineError, HeldTicket, TicketStore};
-use huddle_types::{BearerTicket, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
+use huddle_types::{BearerTicket, BlockSegment, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -218,6 +219,18 @@ impl TicketStore for TicketFile {
 
     fn list_listed_blocks(&self, issuer: &PublicKey, key: &PublicKey) -> Vec<TicketRevocation> {
         self.blocks.list_candidates(issuer, key)
+    }
+
+    fn list_block_segment_ids(&self, issuer: &PublicKey) -> BTreeSet<Hash> {
+        self.blocks.list_segment_ids(issuer)
+    }
+
+    fn read_block_segment(&self, id: &Hash) -> Option<Vec<u8>> {
+        self.blocks.read_segment(id)
+    }
+
+    fn save_block_segment(&self, segment: &BlockSegment) -> huddle_engine::Result<()> {
+        self.blocks.save_segment(segment).map_err(|error| EngineError::Storage(error.to_string()))
     }
 
     fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {

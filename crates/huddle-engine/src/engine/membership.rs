@@ -134,6 +134,11 @@ impl Engine {
         membership::is_cancelled_join(self.node(), &self.outbox)
     }
 
+    /// Returns whether [`Self::discard_foreign_entries`] has run since the log last grew.
+    pub fn is_discard_complete(&self) -> Result<bool> {
+        Ok(self.store.is_discard_complete()?)
+    }
+
     /// Drops other accounts' entries of a group that this account is no longer in.
     pub fn discard_foreign_entries(&mut self) -> Result<()> {
         if !matches!(self.membership.get_phase(), Phase::Left | Phase::Expelled | Phase::Dissolved) {

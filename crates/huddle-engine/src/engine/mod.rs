@@ -31,6 +31,7 @@ use rand::rngs::ChaCha20Rng;
 pub use self::hook::{Hook, HookContext};
 use crate::arrivals::Arrivals;
 use crate::beacons::Beacons;
+use crate::block_list_sync::BlockListSync;
 use crate::carry::{CarrySchedule, ItemQueue};
 use crate::chain_wait::ChainWait;
 use crate::clock::WallClock;
@@ -49,7 +50,7 @@ use crate::message::Message;
 use crate::monitor::{Monitor, ReplacementMonitor, Watchdog};
 use crate::order_state::OrderState;
 use crate::outbox::Outbox;
-use crate::pending_pool::PendingPool;
+use crate::pending_pool::{PendingPool, compute_byte_interval};
 use crate::presence::Progress;
 use crate::purchase_clock::{PurchaseClock, handle_clock_query};
 use crate::renewal::VoterRenewal;
@@ -117,6 +118,7 @@ pub struct Engine {
     evidence: Evidence,
     stall_listing: StallListing,
     ticket_blocks: TicketBlocks,
+    block_list_sync: BlockListSync,
     membership: Membership,
     monitor: Monitor,
     order: OrderState,
@@ -351,9 +353,18 @@ impl Engine {
         self.send_announcement();
         self.send_presence_messages();
         self.exchange_pending_entries();
+        self.send_block_list();
         self.send_gossip_frames();
         let hook_deadline = self.call_hook(|hook, context| hook.run_timers(context));
         self.set_deadline(hook_deadline.flatten());
+    }
+
+    fn send_block_list(&mut self) {
+        let issuer = &self.ledger.genesis().issuer;
+        if let Some(store) = self.ticket_store.as_deref().filter(|store| store.has_block_list(issuer)) {
+            let byte_interval = compute_byte_interval(&self.link.get_channel_estimate(), 1, true);
+            with_context!(self, |context| self.block_list_sync.send_due_messages(context, store, byte_interval));
+        }
     }
 
     fn sync_if_due(&mut self) -> StoreResult<()> {
@@ -530,6 +541,16 @@ impl Engine {
             }
             Ok(Message::Pending(message)) => {
                 with_context!(self, |context| self.pending_pool.receive_message(context, message))
+            }
+            Ok(Message::BlockList(message)) => {
+                if let Some(store) = self.ticket_store.as_deref() {
+                    with_context!(self, |context| self.block_list_sync.handle_message(
+                        context,
+                        store,
+                        sender.member,
+                        message
+                    ))
+                }
             }
             Ok(Message::Pong) => with_context!(self, |context| self.replacement.handle_pong(context, sender)),
             Err(_) => self.increment_counter("malformed_messages"),

@@ -281,6 +281,7 @@ impl Engine {
             evidence: Default::default(),
             stall_listing: Default::default(),
             ticket_blocks: Default::default(),
+            block_list_sync: Default::default(),
             replication: LogReplication::load(&store)?,
             late_sales: LateSales::load(&store)?,
             till: Till::new(&local.group_key, medium),

@@ -147,8 +147,8 @@ impl Device {
         }
         let device = self.clone();
         if let Err(error) = self.maintenance_worker.submit_job(Box::new(move || device.maintain_stores())) {
-            tracing::warn!(%error, "failed to start the maintenance thread, so the maintenance blocks this one");
-            self.maintain_stores();
+            tracing::warn!(%error, "failed to start the maintenance thread, so the maintenance is postponed");
+            *self.next_maintenance.lock() = Some(now + QUOTA_CHECK_INTERVAL);
         }
     }
 

@@ -32,8 +32,8 @@ impl Node {
     /// A [visited stall](Self::list_visited_stalls) is only removed from the lists, unless it has a pending purchase and the
     /// device has not left it. Its receipts stay, because they prove returned value and keep an id from paying twice.
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
-        if should_discard_records {
-            self.device.context.block_on(self.wait_for_confirmations(group_id));
+        if should_discard_records && let Ok(group) = self.get_stored_group(group_id) {
+            group.recheck_confirmations();
         }
         self.remove_group(group_id, if should_discard_records { Consent::Records } else { Consent::Nothing })
     }
@@ -42,19 +42,6 @@ impl Node {
     /// this device holds are then lost to the other members.
     pub fn delete_last_copy(&self, group_id: GroupId) -> Result<()> {
         self.remove_group(group_id, Consent::LastCopy)
-    }
-
-    /// Gives the members in range up to 4 s to confirm this device's copy of the log, if it has left or the group has closed.
-    async fn wait_for_confirmations(&self, group_id: GroupId) {
-        let Ok(group) = self.get_stored_group(group_id) else { return };
-        let request_confirmations = |engine: &mut Engine, now| {
-            engine.request_confirmations(now);
-            Ok(())
-        };
-        // A group that is not running has no copy to confirm.
-        if group.update(request_confirmations).is_ok() {
-            let _ = group.wait_until(|engine| Ok((!engine.awaits_confirmations()).then_some(()))).await;
-        }
     }
 
     fn remove_group(&self, group_id: GroupId, consent: Consent) -> Result<()> {

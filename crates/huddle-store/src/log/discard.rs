@@ -26,6 +26,12 @@ impl Store {
         self.log.state.are_foreign_records_discarded
     }
 
+    /// Returns whether [`Self::discard_foreign_records`] has finished since the log last grew.
+    pub fn is_discard_complete(&self) -> Result<bool> {
+        let length = self.log.state.stored_length;
+        Ok(self.are_foreign_records_discarded() && self.get_row(&DISCARDED_LENGTH, &())? == Some(length))
+    }
+
     /// Makes backfill fetch the discarded records again.
     pub fn resume_backfill(&mut self) {
         self.log.state.are_foreign_records_discarded = false;
@@ -37,10 +43,10 @@ impl Store {
     /// records are smaller than the hashes that the proofs would need in their stead. A till also keeps its staff's
     /// refunds. The reduced chunks become gaps. Repeating the call does no I/O until the log has grown.
     pub fn discard_foreign_records(&mut self) -> Result<()> {
-        let length = self.log.state.stored_length;
-        if self.are_foreign_records_discarded() && self.get_row(&DISCARDED_LENGTH, &())? == Some(length) {
+        if self.is_discard_complete()? {
             return Ok(());
         }
+        let length = self.log.state.stored_length;
         self.delete_row(&DISCARDED_LENGTH, &());
         self.log.state.are_foreign_records_discarded = true;
         self.save_log_state();

@@ -1,0 +1,156 @@
+//! Who owes whom, for members that hold only a part of a kitty's entries.
+
+use huddle_engine::{DebtsView, Participant, Phase, Request, SubmissionState};
+use huddle_node::Group;
+use huddle_types::Medium;
+
+use super::{TIMEOUT, create_world};
+use crate::observation::register_group;
+use crate::setup::{add_kitty, add_user};
+use crate::world::{GroupIndex, UserId, World};
+
+const KITTY: GroupIndex = 0;
+const ANN: UserId = 0;
+const BEN: UserId = 1;
+const CLEO: UserId = 2;
+const DEV: UserId = 3;
+
+fn form_kitty(member_count: usize) -> World {
+    let mut world = create_world(Medium::Broadcast, 0.0);
+    let users = Vec::from_iter((0..member_count).map(|_| add_user(&mut world, None)));
+    add_kitty(&mut world, &users);
+    for user in users {
+        world.expect_within_timeout(|world| world.run_on_group(user, KITTY, Group::get_status).phase == Phase::Voting);
+    }
+    world
+}
+
+impl World {
+    fn read_debts(&self, user: UserId, group: GroupIndex) -> DebtsView {
+        self.run_on_node(user, |node| node.get_debts(&node.get_group(self.groups[group].id)?))
+    }
+
+    /// Returns what `user` is owed in the view of `reader`, and whether that is provisional.
+    fn read_net(&self, reader: UserId, user: UserId) -> (i64, bool) {
+        let view = self.read_debts(reader, KITTY);
+        let position = view.positions.iter().find(|each| each.party.key == Some(self.users[user].key));
+        (position.map_or(0, |each| each.net), view.is_provisional)
+    }
+}
+
+/// Ann pays 400 for four. Then `user` continues the kitty out of the others' range, and cancels the expense there.
+fn cancel_in_continuation(user: UserId) -> World {
+    let mut world = form_kitty(4);
+    let participants = world.users.iter().map(|each| Participant { account: each.key, weight: 1 }).collect();
+    let request = Request::Split { total: 400, participants, reference: String::new() };
+    world.submit_request(ANN, KITTY, "dinner", request);
+    (0..4).for_each(|reader| world.expect_within_timeout(|world| world.read_net(reader, ANN) == (300, false)));
+    (0..4).for_each(|each| world.set_partition(&[each], Some(each as u32)));
+    let status =
+        world.run_on_node(user, |node| node.continue_group(&node.get_group(world.groups[KITTY].id)?)?.get_status());
+    let continuation = register_group(&mut world, &status);
+    let request = world.read_debts(user, continuation).expenses[0].cancel_request.clone().unwrap();
+    world.submit_request(user, continuation, "cancel", request);
+    assert_eq!(world.wait_for_submission(user, continuation, "cancel").state, SubmissionState::Applied);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.read_debts(user, continuation).provisional_entries, []);
+    world
+}
+
+/// Bug 1665.
+#[test]
+fn revived_kitty_gets_the_decline_or_withdrawal_from_its_continuation() {
+    for (user, expected_net) in [(BEN, 200), (ANN, 0)] {
+        let mut world = cancel_in_continuation(user);
+        world.restart_device(user);
+        world.set_partition(&[ANN, BEN, CLEO, DEV], None);
+        world.expect_within_timeout(|world| world.read_net(CLEO, ANN) == (expected_net, false));
+        assert_eq!(world.read_net(user, ANN).0, expected_net);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 1665")]
+fn kitty_that_revives_without_a_member_of_its_continuation_shows_no_declined_share_as_final() {
+    let mut world = cancel_in_continuation(BEN);
+    world.set_partition(&[ANN, CLEO, DEV], None);
+    world.advance_time(TIMEOUT);
+    assert_ne!(world.read_net(CLEO, ANN), (300, false), "bug 1665");
+}
+
+/// Ben holds a pending payment of Ann's store, which is then restored and makes another. The first is ordered only if Ben
+/// meets a quorum before the restored store has taken its nonce.
+#[test]
+fn pending_payment_of_a_lost_store_is_provisional_until_it_is_ordered_or_dropped() {
+    for (first_to_return, expected_net) in [(BEN, 100 + 20), (ANN, 20)] {
+        let mut world = form_kitty(7);
+        let payee = world.users[BEN].key;
+        let build_payment = |amount| Request::Transfer { payee, amount, reference: String::new() };
+        world.save_backup(ANN);
+        world.set_partition(&[ANN, BEN], Some(1));
+        world.submit_request(ANN, KITTY, "lost", build_payment(100));
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.read_net(BEN, BEN), (100, true));
+        world.set_partition(&[ANN], Some(if first_to_return == ANN { 2 } else { 1 }));
+        world.restore_backup(ANN);
+        world.submit_request(ANN, KITTY, "restored", build_payment(20));
+        world.advance_time(TIMEOUT);
+        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(20, true), (100, true)]);
+        world.set_partition(&[first_to_return], None);
+        world.advance_time(TIMEOUT);
+        let (_, is_provisional) = world.read_net(if first_to_return == ANN { BEN } else { ANN }, BEN);
+        assert!(is_provisional);
+        world.set_partition(&[ANN, BEN], None);
+        assert_eq!(world.wait_for_submission(ANN, KITTY, "restored").state, SubmissionState::Applied);
+        world.advance_time(TIMEOUT);
+        assert_eq!([ANN, BEN, CLEO, DEV].map(|reader| world.read_net(reader, BEN)), [(expected_net, false); 4]);
+    }
+}
+
+/// Cleo's keepers confirm the log of a dissolved kitty, and then restore backups that lack their 200 payments.
+fn lose_confirmed_copies() -> World {
+    let mut world = form_kitty(3);
+    [ANN, BEN].into_iter().for_each(|user| world.save_backup(user));
+    for index in 0..200 {
+        let request = Request::Transfer { payee: world.users[BEN].key, amount: 1, reference: "x".repeat(40) };
+        world.submit_request(ANN, KITTY, &index.to_string(), request);
+    }
+    world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+    world.advance_time(TIMEOUT);
+    let status = world.run_on_group(CLEO, KITTY, Group::get_status);
+    assert_eq!((status.phase, status.has_unconfirmed_copy), (Phase::Dissolved, false));
+    world.stop_device(world.users[CLEO].device);
+    [ANN, BEN].into_iter().for_each(|user| world.restore_backup(user));
+    world.devices[world.users[CLEO].device].quota_bytes = 1;
+    world
+}
+
+impl World {
+    fn has_whole_log(&self, user: UserId) -> bool {
+        let status = self.run_on_group(user, KITTY, Group::get_status);
+        let has_gap =
+            self.run_on_group(user, KITTY, |group| group.read(|engine, _| Ok(engine.find_log_gap().is_some())));
+        status.phase == Phase::Dissolved && !has_gap
+    }
+}
+
+/// Bug 1062.
+#[test]
+fn quota_discards_a_confirmed_copy_only_after_keepers_in_range_have_fetched_it_again() {
+    let mut world = lose_confirmed_copies();
+    world.start_device(world.users[CLEO].device, None);
+    world.expect_within_timeout(|world| world.has_whole_log(ANN) || world.has_whole_log(BEN));
+    world.advance_time(TIMEOUT);
+    world.restart_device(CLEO);
+    world.expect_within_timeout(|world| !world.has_whole_log(CLEO));
+}
+
+#[test]
+#[should_panic(expected = "bug 1062")]
+fn quota_keeps_a_copy_that_every_keeper_has_lost_out_of_range() {
+    let mut world = lose_confirmed_copies();
+    world.set_partition(&[CLEO], Some(1));
+    world.start_device(world.users[CLEO].device, None);
+    world.advance_time(TIMEOUT);
+    assert!(world.has_whole_log(CLEO), "bug 1062");
+}
