@@ -152,7 +152,10 @@ async fn block_ticket(context: &Context, file: &Path, timeout: TimeoutOption) ->
         for part in list.split_parts() {
             client.store_block_list(&BlockListPart { content: hex::encode(part.encode_file()) }).await?;
         }
-        let text = format!("This device holds the {} blocks. Load them on the other staff too.", list.count_blocks());
+        let text = format!(
+            "This device holds the {} blocks. Other staff copy them while they are in range.",
+            list.count_blocks()
+        );
         return context.output.print_value(&serde_json::json!({ "block_count": list.count_blocks() }), text);
     }
     let verified =
