@@ -1,6 +1,6 @@
 //! Who owes whom, for members that hold only a part of a kitty's entries.
 
-use huddle_engine::{DebtsView, Participant, Phase, Request, SubmissionState};
+use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
 use huddle_node::Group;
 use huddle_types::Medium;
 
@@ -153,4 +153,25 @@ fn quota_keeps_a_copy_that_every_keeper_has_lost_out_of_range() {
     world.start_device(world.users[CLEO].device, None);
     world.advance_time(TIMEOUT);
     assert!(world.has_whole_log(CLEO), "bug 1062");
+}
+
+/// Bug 1790: the status of a sleeper in a large group kept the roster from before its suspension.
+#[test]
+fn status_lists_a_sleeper_as_a_voter_only_if_the_group_has_retained_it() {
+    for member_count in [4, 7, 12] {
+        let mut world = form_kitty(member_count);
+        let get_status = |world: &World, user| world.run_on_group(user, KITTY, Group::get_status);
+        for user in [CLEO, DEV] {
+            world.run_on_group(user, KITTY, |group| group.update(Engine::sleep));
+            world.expect_within_timeout(|world| get_status(world, user).phase == Phase::Asleep);
+            let status = get_status(&world, user);
+            world.advance_time(TIMEOUT);
+            let expected = get_status(&world, ANN);
+            assert_eq!((status.epoch, status.voters), (expected.epoch, expected.voters), "{user} of {member_count}");
+        }
+        let epoch = get_status(&world, DEV).epoch;
+        world.run_on_group(DEV, KITTY, Group::wake);
+        assert_eq!(get_status(&world, DEV).epoch, epoch, "{member_count} members");
+        world.expect_within_timeout(|world| get_status(world, DEV).voters.contains(&world.users[DEV].key));
+    }
 }

@@ -281,6 +281,9 @@ impl Engine {
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
         let missing_count = is_stalled.then(|| self.get_attendance(self.now).count_absences());
         if phase == Phase::Asleep && self.membership.get_phase() != Phase::Asleep {
+            if self.is_caught_up() {
+                self.report.record_sleep(&self.ledger);
+            }
             self.membership.record_sleep(self.freshness.is_ready());
             self.freshness.set_ready(false);
         }
