@@ -126,3 +126,25 @@ and the wake 50 to 150 with its payment. A sleep with notice costs as much as be
 
 The ledger cannot see the channel, and its fallback of 8 blocks would have suspended each sleeper during the next wake. So the voters record their view with the signatures that
 they send anyway. All three rules apply only on a crowded channel, where airtime is scarce and slack is worth less. A lone group sends the same bytes as before.
+
+With the [scheduler's fixes](bugs/bug-1500-congestion-outlasts-its-cause.md) as well, the bug's scenario is idle after 25, 20, 25 and 40 s on seeds 1 to 4. `camp` holds on seeds 2 and 3,
+with a p99 of 1.2 and 1.0 s and arrivals of 2.7 s. Without those fixes, `campsite` had a p99 of 3.0 and 2.5 s on seeds 1 and 2, and seed 1 had 2.3 s at 54% airtime instead of 43% before this section's changes.
+With them, seed 2 has a median of 1.7 s instead of 0.85 s, and a p99 of 6.1 s.
+
+### Roster changes on a fast channel
+
+At 6 Mbit/s the period is at its minimum, so the limit on uncertified events is about 9, and a quorum is heard before each turn. Five kitties of 20 with frequent sleeps, 70% with notice,
+created these thousands of events in 60 s, on seeds 1 to 3. The variants apply while no payment is live.
+
+| Variant | Events |
+| --- | --- |
+| Before | 12.1, 8.8, 12.2 |
+| At most 1 or 2 uncertified events | 11.5 and 11.2 on seed 1, with 17% more frames |
+| Skip turns for a round trip, even after a quorum | 10.3, 8.4, 10.1 |
+| For 1.6 round trips, or 2 on seed 1 | 9.0, 7.7, 9.8 |
+| For 200 ms | 9.2, 7.4, 10.1 |
+
+The median payment stayed at 0.40 to 0.46 s. The bytes changed by -15%, +4% and -6%, so the gain is mostly in disk syncs. With the last row, `camp` had a p99 of 1.4 s and arrivals of 8.3 s on seed 1.
+
+**None of these was kept.** The last row passed the bug's test by itself, but together with a change to arrivals it left an airtime of 0.40 where the test allows 0.3. The recovery
+varies from 20 to 40 s by seed, so that may be chance, and it was not traced.
