@@ -54,7 +54,7 @@ async fn payment_without_a_quorum_stays_pending_across_a_restart_and_then_comple
     assert!(text.starts_with("Pending, not final"), "{text}");
     let balance = ann.run_json(&["balance"]).await;
     assert_eq!((&balance["final"], &balance["spendable"]), (&json!(10_000), &json!(7000)));
-    ann.wait_for_status(|status| status.needed_voter_count == 1).await;
+    ann.wait_for_streamed_status(|status| status.needed_voter_count == 1).await;
     let text = ann.run_text(&["pending"]).await;
     assert!(text.contains("30.00 EUR to Ben") && text.contains("1 more member needed. Missing: Ben"), "{text}");
 

@@ -61,8 +61,10 @@ async fn restarted_voter_vouches_for_a_member_on_a_new_device_after_confirm_devi
     ben.process.kill().await.unwrap();
     std::fs::rename(&ben.data_directory, network.directory.path().join("Replacement")).unwrap();
     let (ann, replacement) = (network.start_phone("Ann").await, network.start_phone("Replacement").await);
-    ann.wait_for_status(|status| status.store_notice.as_ref().is_some_and(|each| each.code == "device_unconfirmed"))
-        .await;
+    ann.wait_for_streamed_status(|status| {
+        status.store_notice.as_ref().is_some_and(|each| each.code == "device_unconfirmed")
+    })
+    .await;
     ann.run_text(&["confirm-device"]).await;
     ann.run_text(&["pay", "Ben", "2"]).await;
     replacement.wait_for_balance(700).await;

@@ -192,6 +192,11 @@ impl Phone {
         wait_for_value(async || Some(group.get_status().await.unwrap()).filter(&predicate)).await
     }
 
+    /// Reads only the node's stream, so it times out if the stream omits the change that satisfies `predicate`.
+    pub async fn wait_for_streamed_status(&self, predicate: impl Fn(&Status) -> bool) -> Status {
+        run_with_timeout(self.connect_group().await.wait_for_status(predicate)).await.unwrap()
+    }
+
     pub async fn wait_for_balance(&self, expected_balance: i64) {
         let group = self.connect_group().await;
         wait_until(async || group.get_balance().await.unwrap().final_balance == expected_balance).await;
