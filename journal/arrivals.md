@@ -51,11 +51,26 @@ The floor of this design is about 2.2 s, and one lost round trip or a pending ch
 | Commit to the debit signatures by a hash, and fetch them later | 0.5 s; it changes the snapshot |
 | Turns yield a fifth of their airtime to one stream | 0.5 s, and about 80 ms for the payments of that second |
 
-A trace of `queue` with seed 7101, whose arrivals took 2.4 s at the median and at most 5.1 s, showed these causes of the tail. Only the first is fixed:
+## The tail
 
-- Newcomers refused an [outdated chain from genesis](bugs/bug-1301-stale-chain-from-genesis.md).
-- The member waits 0.5 to 1.3 s for the checkpoint.
-- A small blob has a margin of half a standard deviation of its loss, and often needs a second request.
-- After the install, the member pulls events that its segments also hold, and stalls if a pull is lost.
+`queue` had arrivals of up to 7.7 s. A trace of all 58 with seed 16180001 gave these stages. The regression from 3.9 s was not bisected: p99 is the slowest arrival there, and
+the same build had 9.2 and 3.5 s on seeds 1 and 2.
 
-In a trace of `peak` with more churn, the slowest arrival held a segment that did not decode, and took a second checkpoint. That cause was not found.
+| Stage | Usual, s | In the slowest, s | Cause |
+| --- | --- | --- | --- |
+| The payment is final at its payee | 0.5 to 1.0 | 3.4 | The payee is outside the pinned roster, or is arriving too. **Open.** |
+| The checkpoint is installed | 1.2 to 1.8 | 4.3 | A small blob lacks one symbol, and the member waits up to 2 s while its server streams to others. The server [starts another checkpoint](bugs/bug-1752-checkpoint-abandoned-for-a-short-segment.md), or leaves. |
+| The member is level | 0 | 6.7 | [Frames from before the absence](bugs/bug-1751-old-frames-read-in-a-later-epoch.md). Or a few gaps are left to the decoder, whose equations include ordered events that nobody pulls. |
+| Its own records and the chain from genesis arrive | 0 to 0.2 | 2.2 | A lost query, or a wait behind other members' streams |
+
+These changes were measured only together. Most apply only to broadcast media, because a mesh formed in 26 s with them and in 23 s without (means of five seeds).
+
+- A request for which the server waits is sent twice. While others sync, one follows every four symbols per requester.
+- A blob with under a round trip of symbols after it gets the last blob's margin, and a short answer precedes long ones.
+- Short segments precede the anchors. A newcomer gets its pinned roster with a held checkpoint too.
+- After an install, every gap is pulled at once. In a stalled group that lengthened a renewal of 35 voters from 13.1 to 14.5 s (means of seven seeds), so it applies only while the group orders.
+
+In `failure_at_peak`, 20 voters waited 5.7 s for a state of which 3 s were [a stopped stream](bugs/bug-1750-stream-stops-after-a-surge.md). The first fix raised the server's limit while it had a
+stream, and gained nothing: one offer before the stream had already set the next grant 3 s ahead.
+
+Full runs before and after: `failure_at_peak` with seed 16180001 had arrivals of at most 7.1 and 4.4 s, and `queue` with seeds 1 and 2 of at most 9.2 and 3.5 s, then 5.1 and 3.1 s, on builds without some of the changes.

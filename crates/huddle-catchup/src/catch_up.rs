@@ -143,6 +143,11 @@ impl CatchUp {
         self.sync_client.is_receiving()
     }
 
+    /// Returns whether the running sync has asked every rank in vain.
+    pub fn is_unanswered(&self) -> bool {
+        self.sync_client.is_unanswered()
+    }
+
     /// Returns how many neighbors have just asked for missed blocks, or 0 if no stream serves them. Any member can raise it.
     pub fn count_returning_neighbors(&self, now: Instant) -> usize {
         let is_active = self.server.is_stream_active(now, self.get_round_trip());

@@ -131,6 +131,10 @@ impl Beacons {
             let due_at = self.periodic_at.replace(context.now + context.rng.random_range(BEACON_INTERVAL));
             self.reply_at = due_at.or(self.reply_at);
         }
+        // The neighbors that are behind too may have missed the relayed beacon.
+        if self.claim.take_if(|(beacon, _)| *beacon <= build_beacon(context.ledger)).is_some() && self.is_broadcast {
+            self.schedule_reply(context, gossip);
+        }
         context.set_deadline(self.periodic_at);
         self.reply_at.take_if(|time| context.check_timer(*time))?;
         context.increment_counter("sent_beacons");

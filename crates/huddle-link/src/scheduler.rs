@@ -43,6 +43,9 @@ pub(crate) struct ServiceRates {
     pub max_own_messages: f64,
     /// The most for all its datagrams other than turns, while a saturated channel gives it no more than that.
     pub max_own: Option<f64>,
+    /// Whether `max_own` limits [`TrafficClass::Sync`] too. Voters that return together also saturate the channel, and then
+    /// wait for that class.
+    pub is_flooded: bool,
     /// How many members this node assumes to contend for `total`, however few of them it hears.
     pub min_contender_count: f64,
     /// Whether the shared stream ignores `min_contender_count`, because those contenders are the members that wait for it.
@@ -54,6 +57,10 @@ pub(crate) struct ServiceRates {
 }
 
 impl ServiceRates {
+    fn is_exempt_from_max_own(&self, class: TrafficClass) -> bool {
+        class == TrafficClass::Sync && !self.is_flooded
+    }
+
     pub fn get_senders_per_heard(&self, class: TrafficClass) -> f64 {
         if class == TrafficClass::Turn { self.turns_per_heard } else { self.senders_per_heard }
     }
@@ -160,7 +167,7 @@ impl Scheduler {
             self.turn_backlog_s = (self.turn_backlog_s + sender_count * airtime_s).min(MAX_TURN_BACKLOG_S);
             return;
         }
-        if let (None, Some(max_own)) = (sender, self.rates.max_own) {
+        if let (None, Some(max_own), false) = (sender, self.rates.max_own, self.rates.is_exempt_from_max_own(class)) {
             self.own_allowed_at = now + Duration::from_secs_f64(airtime_s / max_own);
             self.was_bulk_last = matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
         }
@@ -198,7 +205,8 @@ impl Scheduler {
         let time = served_at.unwrap_or_default().max(self.get_grant_time(now, TrafficClass::Turn));
         // Symbols are polled first, so after one of them a pull or an answer gets the first claim to the limited airtime.
         let is_deferred = self.rates.max_own.is_some() && matches!(class, TrafficClass::Sync | TrafficClass::Backfill);
-        let time = time.max(self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into()));
+        let allowed_at = self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into());
+        let time = if self.rates.is_exempt_from_max_own(class) { time } else { time.max(allowed_at) };
         let (sent_at, airtime) = self.last_datagram;
         let is_uncontended = is_shared_stream && self.rates.is_stream_uncontended;
         let contender_count = if is_uncontended { 1.0 } else { self.rates.min_contender_count };
@@ -272,6 +280,7 @@ mod tests {
         backfill: 0.05,
         max_own_messages: 1.0,
         max_own: None,
+        is_flooded: false,
         min_contender_count: 1.0,
         is_stream_uncontended: false,
         senders_per_heard: 1.0,
@@ -343,5 +352,18 @@ mod tests {
     #[test]
     fn a_light_sender_leaves_its_part_to_the_others() {
         assert_share(measure_share(TrafficClass::Sync, &[(TrafficClass::Sync, 40)]), RATES.total - 0.1);
+    }
+
+    /// Bug 1750.
+    #[test]
+    fn own_limit_delays_sync_only_during_a_flood() {
+        for is_flooded in [false, true] {
+            let now = Instant::default();
+            let mut scheduler = Scheduler::new(now, ServiceRates { max_own: Some(0.002), is_flooded, ..RATES });
+            scheduler.record_airtime(now, None, TrafficClass::Message, 0.002);
+            scheduler.record_airtime(now, None, TrafficClass::Sync, 0.007);
+            let is_delayed = |class| scheduler.get_grant_time(now, class) >= now + Duration::from_secs(1);
+            assert_eq!([TrafficClass::Sync, TrafficClass::Message].map(is_delayed), [is_flooded, true]);
+        }
     }
 }

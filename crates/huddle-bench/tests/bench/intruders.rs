@@ -10,6 +10,7 @@ use huddle_bench::scenario::{Fault, FaultKind};
 use huddle_bench::sim::{Simulation, create_driver};
 use huddle_engine::{Hook, HookContext, MemberState, Phase};
 use huddle_gossip::wire::Detail;
+use huddle_link::PROBE_HINT;
 use huddle_types::{
     Destination, Entries, Event, EventBody, EventId, ForkProof, GroupId, Instant, Item, Operation, Payload, PeerId,
     SecretKey, SignedEntries, VoterId,
@@ -24,6 +25,8 @@ const VICTIM: NodeId = NodeId(1);
 const ACCOMPLICE: NodeId = NodeId(2);
 const OUTSIDER: PeerId = PeerId(1000);
 const SETTLING_TIME: Duration = Duration::from_secs(10);
+/// The bits of a datagram's first byte that hold its group hint.
+const GROUP_HINT_MASK: u8 = 31;
 
 fn create_idle_driver(seed: &str) -> Driver<Simulation> {
     create_driver(&parse_scenario(&[seed, "load.transfers_per_s=0"]).unwrap()).unwrap()
@@ -89,7 +92,10 @@ fn a_replay_of_recorded_frames_changes_no_balance() {
         frames.iter().for_each(|frame| driver.backend.inject_datagram(node, OUTSIDER, frame));
     }
     driver.run_for(SETTLING_TIME).unwrap();
-    assert!(get_counter(&driver, VICTIM, "link_received_count") >= received_count + frames.len() as u64);
+    // Probes are sealed with a public key, and do not count as the group's datagrams.
+    let frame_count = frames.iter().filter(|frame| frame[0] & GROUP_HINT_MASK != PROBE_HINT).count();
+    assert!(frame_count > 50, "only {frame_count} frames were replayed");
+    assert!(get_counter(&driver, VICTIM, "link_received_count") >= received_count + frame_count as u64);
     assert_eq!(driver.backend.get_engine(FOUNDER).unwrap().list_members(), members);
     assert_clean(&driver.finish_run().unwrap());
 }

@@ -48,7 +48,9 @@ struct GapSample {
     first_gap: Option<u64>,
 }
 
-static PEAK_LOAD_SAMPLES: LazyLock<[GapSample; 2]> = LazyLock::new(|| sample_gaps_at_peak_load(1));
+/// The samples of seeds 1 and 4.
+static PEAK_LOAD_SAMPLES: [LazyLock<[GapSample; 2]>; 2] =
+    [LazyLock::new(|| sample_gaps_at_peak_load(1)), LazyLock::new(|| sample_gaps_at_peak_load(4))];
 
 /// Returns samples after 90 s and 180 s of peak load, with a fifth of the members asleep.
 fn sample_gaps_at_peak_load(seed: u64) -> [GapSample; 2] {
@@ -83,7 +85,7 @@ fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
 #[test]
 #[should_panic(expected = "bug 120: the missing entries grow")]
 fn backfill_keeps_up_at_peak_load_on_every_seed() {
-    let runs = [&sample_gaps_at_peak_load(4), &*PEAK_LOAD_SAMPLES];
+    let runs = [&*PEAK_LOAD_SAMPLES[1], &*PEAK_LOAD_SAMPLES[0]];
     for [_, later] in runs {
         assert!(later.missing_count / 30 <= later.log_length / 10, "missing_count exceeds its bound: {later:?}");
     }
@@ -93,7 +95,8 @@ fn backfill_keeps_up_at_peak_load_on_every_seed() {
 #[test]
 #[should_panic(expected = "bug 120")]
 fn every_gap_closes_within_90_s_at_peak_load() {
-    let [earlier, later] = &*PEAK_LOAD_SAMPLES;
-    let is_closed = later.first_gap.is_none_or(|position| position >= earlier.log_length);
-    assert!(is_closed, "bug 120: a gap of {earlier:?} remains in {later:?}");
+    for [earlier, later] in PEAK_LOAD_SAMPLES.iter().map(LazyLock::force) {
+        let is_closed = later.first_gap.is_none_or(|position| position >= earlier.log_length);
+        assert!(is_closed, "bug 120: a gap of {earlier:?} remains in {later:?}");
+    }
 }

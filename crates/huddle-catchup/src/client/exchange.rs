@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use huddle_link::blob::{BlobReceiver, BlobTag, Reception, Symbol, Topic};
 use huddle_link::{GUARANTEED_FRACTION, MemberId, Priority, SHARED_STREAM_FRACTION, Sender, TrafficClass};
-use huddle_types::{Instant, Medium, PeerId, PublicKey};
+use huddle_types::{Instant, Medium, PeerId, PublicKey, codec};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
@@ -43,6 +43,13 @@ const SPARE_SLOWDOWN: u32 = 3;
 const NEIGHBORS_PER_INTERVAL: f64 = 6.0;
 /// A stream with up to this many symbols left ends before a request could change it.
 const IN_FLIGHT_COUNT: u8 = 2;
+/// While symbols arrive, a request follows this many of them per member that syncs. The requests then take at most a
+/// tenth of the stream's airtime, and a member whose part has ended does not wait for the end of the others'.
+const SYMBOLS_PER_REQUEST: u32 = 4;
+/// A request for which the server waits is sent twice, if the group's share affords this many of it per round trip.
+const MIN_FRAMES_PER_COPY: u32 = 16;
+/// Among more syncing neighbors, another member's request often starts the same stream.
+const MAX_COPYING_NEIGHBOR_COUNT: usize = 2;
 /// The limit on each list of tags, keys and peers.
 const MAX_REMEMBERED_COUNT: usize = 64;
 
@@ -408,6 +415,7 @@ impl Exchange {
             }
             self.is_data_offered = true;
             if !is_sending {
+                self.is_report_due |= shared.is_broadcast();
                 self.advance_request(context, shared);
             }
         }
@@ -467,17 +475,28 @@ impl Exchange {
     ) {
         let (now, round_trip) = (context.now, self.get_round_trip(context));
         let Some(server) = self.attempt.server.as_mut().filter(|server| server.sender.peer == peer) else { return };
-        let interval =
-            server.stream.map_or(round_trip / 4, |(time, mean, _)| (3 * mean + (now - time).min(8 * mean)) / 4);
+        let interval = match server.stream {
+            None => round_trip / 4,
+            // The server has waited for the last request, which says nothing about the rate of its symbols.
+            Some((time, mean, count)) if shared.is_broadcast() && time < self.sent_at && count <= remaining_count => {
+                mean
+            }
+            Some((time, mean, _)) => (3 * mean + (now - time).min(8 * mean)) / 4,
+        };
         server.stream = Some((now, interval.max(round_trip / 16), remaining_count));
         self.unanswered_count = 0;
         if reception.is_some() {
             (self.attempt.idle_count, self.is_data_offered) = (0, true);
         }
-        let is_alone = self.slot != Slot::Sync || shared.count_syncing_neighbors(now) == 0;
+        let neighbor_count = if self.slot == Slot::Sync { shared.count_syncing_neighbors(now) } else { 0 };
+        let is_alone = neighbor_count == 0;
         if !self.is_report_due {
             let silence = Self::spread_interval(context, shared, (4 * interval).max(context.round_trip));
-            self.request_time = (now + silence).min(self.sent_at + MAX_POSTPONEMENT + silence);
+            let postponement = match is_alone || !shared.is_broadcast() {
+                true => MAX_POSTPONEMENT,
+                false => MAX_POSTPONEMENT.min(interval * SYMBOLS_PER_REQUEST * (1 + neighbor_count as u32)),
+            };
+            self.request_time = now.min(self.sent_at + postponement) + silence;
         }
         let is_stream_wrong = match reception {
             // While others sync, a blob of which most is missing is probably meant for another member.
@@ -587,6 +606,7 @@ impl Exchange {
         let is_alone = shared.is_broadcast() && shared.count_syncing_neighbors(context.now) <= 1;
         let backoff_count = (self.unanswered_count + 1).saturating_sub(MAX_MISSED_COUNT * u32::from(is_alone)).min(32);
         let interval = self.get_round_trip(context).mul_f64(1.5_f64.powi(backoff_count as i32));
+        let is_copied = self.should_copy_request(context, shared, &request);
         let (server, message) = (request.responders.server, Message::Request(Box::new(request)));
         let class =
             if message.is_part_of_transfer(shared.is_broadcast()) { TrafficClass::Sync } else { TrafficClass::Message };
@@ -598,7 +618,26 @@ impl Exchange {
             self.attempt.idle_since = context.now;
         }
         self.attempt.idle_count += 1;
+        if is_copied {
+            shared.send_message(server, message.clone());
+        }
         shared.send_message(server, message);
+    }
+
+    /// Returns whether a second copy of `request` is cheaper than the timeout that its loss would cost.
+    fn should_copy_request(&self, context: &Context, shared: &Shared, request: &Request) -> bool {
+        let is_probe = matches!(&request.subject, Some(Subject::Sync(state)) if state.is_probe);
+        let stream = self.attempt.server.and_then(|server| server.stream);
+        let is_streaming =
+            stream.is_some_and(|(time, _, count)| count > IN_FLIGHT_COUNT && context.now - time < context.round_trip);
+        let airtime = context.link.get_channel_estimate().get_frame_interval(codec::get_encoded_size(request) as f64);
+        shared.is_broadcast()
+            && self.priority == Priority::Urgent
+            && !(is_probe || is_streaming || self.is_strict)
+            && self.unanswered_count < MAX_MISSED_COUNT
+            && (self.slot != Slot::Sync || shared.count_syncing_neighbors(context.now) <= MAX_COPYING_NEIGHBOR_COUNT)
+            && context.link.get_grant_time(TrafficClass::Message) <= context.now
+            && airtime * MIN_FRAMES_PER_COPY <= context.round_trip
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

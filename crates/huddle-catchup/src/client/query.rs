@@ -9,7 +9,7 @@ use crate::context::Shared;
 use crate::wire::{Answer, Digest, Piece, Query, Slot, Subject};
 
 /// After this many requests in a row without an answer, no neighbor presumably has one.
-const MAX_UNANSWERED_COUNT: u32 = 5;
+pub(super) const MAX_UNANSWERED_COUNT: u32 = 5;
 /// Only the last of those selects every rank. The highest tier delays its offer by 3.5 round trips, so the client waits this many.
 const LAST_OFFER_ROUND_TRIPS: u32 = 6;
 

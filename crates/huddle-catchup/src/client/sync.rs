@@ -16,6 +16,7 @@ use rand::RngExt;
 
 use super::assembly::{Assembly, Restored};
 use super::exchange::{Exchange, MAX_REQUEST_INTERVAL, Source, push_bounded};
+use super::query::MAX_UNANSWERED_COUNT;
 use crate::context::{SYNCING_NEIGHBOR_TIMEOUT, Shared};
 use crate::journal::is_obsolete;
 use crate::segment::MAX_SEGMENT_LENGTH;
@@ -135,6 +136,10 @@ impl SyncClient {
 
     pub fn is_receiving(&self) -> bool {
         self.is_active() && self.exchange.has_server() && !self.exchange.has_failed() && !self.has_reached_target
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        self.is_active() && self.exchange.unanswered_count > MAX_UNANSWERED_COUNT
     }
 
     pub fn handle_frame(&mut self, now: Instant, peer: PeerId, hears_few_voters: bool) {

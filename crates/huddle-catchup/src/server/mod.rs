@@ -92,6 +92,8 @@ impl Demand {
 #[derive(Default)]
 struct Response {
     blobs: Vec<Blob>,
+    /// The index in `blobs` of a checkpoint's anchors, without which the requester cannot install it.
+    anchor_index: Option<usize>,
     /// Whether a checkpoint or its signatures are yet to come.
     is_incomplete: bool,
     is_spare: bool,
@@ -354,7 +356,7 @@ impl Server {
         }
         let is_short = order.blobs.iter().map(|(blob, _)| blob.bytes().len()).sum::<usize>() <= MAX_BUNDLE_BYTES;
         // Several requesters share the single pieces instead.
-        let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(context.now) <= 2;
+        let is_alone = !shared.is_broadcast() || shared.count_syncing_neighbors(context.now) <= 1;
         let is_unstarted =
             is_alone && !demand.is_streaming && order.blobs.iter().all(|(_, held_count)| *held_count == 0);
         demand.is_streaming |= !order.blobs.is_empty();

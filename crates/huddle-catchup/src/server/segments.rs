@@ -82,12 +82,15 @@ impl Segments {
         self.0.retain(|segment| now - segment.used_at < PIN_TIMEOUT);
     }
 
-    /// Covers `gap` with pinned segments where at least half of one is lacked. Returns `None` if the store has dropped
-    /// one of the remaining events.
+    /// Covers `gap` with pinned segments where at least half of one is lacked, or the store has dropped its events.
+    /// Returns `None` if the store has dropped one of the remaining events.
     pub fn select(&self, context: &Context, shared: &Shared, demand: &Demand, gap: &Gap) -> Option<Selection> {
         let mut remaining =
             Vec::from_iter(gap.iter_entries(shared).take(MAX_SELECTED_COUNT).map(|(height, entry)| (height, *entry)));
         let mut lacked = BTreeSet::from_iter(remaining.iter().map(|(_, entry)| entry.event));
+        let certified_height = get_certified_height(context);
+        let dropped = remaining.iter().take_while(|(height, _)| *height <= certified_height);
+        let dropped = BTreeSet::from_iter(dropped.map(|(_, entry)| entry.event));
         let mut pinned = Vec::new();
         let is_started =
             |segment: &&PinnedSegment| demand.request.held_counts.iter().any(|(tag, _)| *tag == segment.blob.tag());
@@ -100,15 +103,17 @@ impl Segments {
             self.0.iter().filter(|segment| segment.omitted_height > known_height && segment.min_height <= gap.height);
         for segment in usable.clone().filter(is_started).chain(usable) {
             let lacked_count = segment.events.intersection(&lacked).count();
-            if lacked_count > 0
-                && (is_started(&segment) || is_shared(segment) && 2 * lacked_count >= segment.events.len())
+            let is_only_copy = segment.events.intersection(&dropped).any(|event| lacked.contains(event));
+            if is_only_copy
+                || lacked_count > 0
+                    && (is_started(&segment) || is_shared(segment) && 2 * lacked_count >= segment.events.len())
             {
                 lacked.retain(|event| !segment.events.contains(event));
                 pinned.push((segment.height, segment.blob.clone()));
             }
         }
         remaining.retain(|(_, entry)| lacked.contains(&entry.event));
-        let is_stored = remaining.first().is_none_or(|(height, _)| *height > get_certified_height(context));
+        let is_stored = remaining.first().is_none_or(|(height, _)| *height > certified_height);
         is_stored.then_some(Selection { pinned, remaining })
     }
 

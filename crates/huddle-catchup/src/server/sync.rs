@@ -11,7 +11,7 @@ use super::cache::{PIN_TIMEOUT, PieceCache};
 use super::checkpoints::{EncodedState, ServedCheckpoint};
 use super::query::PAGE_BYTES;
 use super::segments::{Gap, Segments, Selection};
-use super::{Demand, Response};
+use super::{Demand, MAX_BUNDLE_BYTES, Response};
 use crate::Context;
 use crate::client::{is_endorsed, is_endorsed_for_voter};
 use crate::context::Shared;
@@ -267,10 +267,13 @@ impl SyncServer {
         }
         if needs_checkpoint && !context.is_stalled {
             // With many requesters, one transmission with the checkpoint serves all that have come by then.
-            if shared.count_syncing_neighbors(context.now) <= 2 {
-                if let Some(certified) = context.store.get_certified_state() {
-                    response.blobs.extend(build_chain(context, cache, state, &certified.certificate, true)?.0);
-                }
+            let neighbor_count = shared.count_syncing_neighbors(context.now);
+            if let Some(certified) = context.store.get_certified_state()
+                && (neighbor_count <= 2 || needs_early_roster(context, shared, state))
+            {
+                response.blobs.extend(build_chain(context, cache, state, &certified.certificate, true)?.0);
+            }
+            if neighbor_count <= 2 {
                 response.blobs.extend(build_chunks(context, cache, &Dictionary::from_ledger(ledger), state)?);
             }
             return Ok(Response { is_incomplete: true, ..response });
@@ -285,7 +288,11 @@ impl SyncServer {
         if let Some(index) = checkpoint {
             response = self.build_checkpoint(context, shared, cache, state, index)?;
         }
-        response.blobs.extend(self.segments.build_blobs(context, shared, demand, &gap, selection)?);
+        let segments = self.segments.build_blobs(context, shared, demand, &gap, selection)?;
+        // A member that installs the checkpoint before its segments arrive would pull their events too.
+        let is_short = segments.iter().map(|blob| blob.bytes().len()).sum::<usize>() <= MAX_BUNDLE_BYTES;
+        let index = response.anchor_index.filter(|_| is_short && shared.is_broadcast()).unwrap_or(response.blobs.len());
+        response.blobs.splice(index..index, segments);
         Ok(Response { is_spare: is_idle_follower(ledger, demand, state), ..response })
     }
 
@@ -323,14 +330,26 @@ impl SyncServer {
         let certified = context.store.get_certified_state().map(|certified| &certified.certificate);
         let is_pending = certified.is_none_or(|certified| certified.checkpoint.height < served.get_height());
         let target = certified.filter(|_| is_pending && !context.is_stalled).unwrap_or(&served.certificate);
-        let (chain, trusted) = build_chain(context, cache, state, target, false)?;
+        // A small group's checkpoint arrives about as soon as its roster.
+        let is_roster_useful = encoded.get_size() > MIN_CHECKPOINT_BYTES && needs_early_roster(context, shared, state);
+        let (chain, trusted) = build_chain(context, cache, state, target, is_roster_useful)?;
         let signatures =
             served.select_signatures(&trusted.unwrap_or_else(|| served.certificate.checkpoint.roster.clone()));
         let is_incomplete = signatures.is_none() && is_pending && !context.is_stalled;
         let chunks = build_chunks(context, cache, &encoded.dictionary, state)?;
-        let blobs = [chain, chunks, Some(encoded.state), Some(encoded.anchors), signatures];
-        Ok(Response { blobs: blobs.into_iter().flatten().collect(), is_incomplete, is_spare: false })
+        let mut blobs = Vec::from_iter([chain, chunks, Some(encoded.state)].into_iter().flatten());
+        let anchor_index = Some(blobs.len());
+        blobs.extend([encoded.anchors].into_iter().chain(signatures));
+        Ok(Response { blobs, anchor_index, is_incomplete, is_spare: false })
     }
+}
+
+/// Returns whether the requester is one of a few newcomers whose first payment the group can order before they have a ledger.
+fn needs_early_roster(context: &Context, shared: &Shared, state: &SyncState) -> bool {
+    state.needs_roster
+        && shared.is_broadcast()
+        && !context.is_stalled
+        && shared.count_syncing_neighbors(context.now) <= MAX_CHECKPOINT_COUNT
 }
 
 fn build_chunks(
@@ -344,13 +363,13 @@ fn build_chunks(
 }
 
 /// Returns the start of the chain from the requester's roster to `target`, and the roster at its end. A newcomer finds its
-/// pinned roster in any checkpoint of that epoch. While it `awaits_checkpoint` it gets that roster anyway, to name a payee.
+/// pinned roster in any checkpoint of that epoch. If that `is_checkpoint_slow` it gets the roster anyway, to name a payee.
 fn build_chain(
     context: &Context,
     cache: &mut PieceCache,
     state: &SyncState,
     target: &Certificate,
-    awaits_checkpoint: bool,
+    is_checkpoint_slow: bool,
 ) -> Result<(Option<Blob>, Option<Roster>)> {
     let Some(trusted) = read_roster(context, state.trusted_epoch)? else { return Ok((None, None)) };
     let Some(mut chain) = read_chain(context.store, &trusted, target)? else { return Ok((None, None)) };
@@ -361,7 +380,7 @@ fn build_chain(
         page_bytes += codec::get_encoded_size(certificate);
         has_room
     });
-    let is_roster_due = awaits_checkpoint || trusted.epoch < target.checkpoint.get_next_roster().epoch;
+    let is_roster_due = is_checkpoint_slow || trusted.epoch < target.checkpoint.get_next_roster().epoch;
     let pinned = (state.needs_roster && is_roster_due).then_some(trusted);
     let key = (
         pinned.as_ref().map(|roster| roster.epoch),

@@ -37,15 +37,21 @@ fn returner_fetches_a_checkpoint_then_its_records_then_the_log_and_becomes_idle(
 
 #[test]
 fn member_that_is_close_gets_the_journal_and_causes_no_checkpoint() {
-    let mut network = Network::new(create_group(5), 0);
-    network.disconnect_node(RETURNER);
-    pay_accounts(&mut network.groups[0], 0, [1, 2]);
-    let Some(Input::Event(expected)) = network.groups[0].inputs.last().cloned() else { panic!("expected an event") };
-    let snapshot_count = network.groups[0].snapshots.len();
-    network.start_catch_up(&[RETURNER]);
-    network.run_until(2, |network| !network.nodes[RETURNER].synced_events.is_empty());
-    assert_eq!(network.nodes[RETURNER].synced_events[0].hash(), expected.hash());
-    assert_eq!(network.groups[0].snapshots.len(), snapshot_count);
+    for seed in 0..8 {
+        let mut network = Network::new(create_group(5), seed);
+        network.disconnect_node(RETURNER);
+        // A member that waits for no block ends its sync at an offer of its own height, which may overtake the symbols.
+        network.nodes[RETURNER].alter_context = |context| context.is_stalled = true;
+        pay_accounts(&mut network.groups[0], 0, [1, 2]);
+        let Some(Input::Event(expected)) = network.groups[0].inputs.last().cloned() else {
+            panic!("expected an event")
+        };
+        let snapshot_count = network.groups[0].snapshots.len();
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(2, |network| !network.nodes[RETURNER].synced_events.is_empty());
+        assert_eq!(network.nodes[RETURNER].synced_events[0].hash(), expected.hash());
+        assert_eq!(network.groups[0].snapshots.len(), snapshot_count);
+    }
 }
 
 #[test]

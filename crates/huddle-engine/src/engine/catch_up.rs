@@ -372,6 +372,8 @@ impl Engine {
             || !self.local.missed_ranges.is_empty()
             || self.freshness.is_barrier_awaited()
             || self.catch_up.is_receiving()
+            // Beyond the voters' range, only a neighbor's answer shows that the join was ordered.
+            || self.membership.get_phase() == Phase::Joining && !self.catch_up.is_unanswered()
             || self.replication.is_backfill_proxy(self.now)
             || self.beacons.has_later_claim(self.now, &self.ledger)
             || self.gossip.is_group_far_ahead(self.now);

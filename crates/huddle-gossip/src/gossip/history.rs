@@ -61,6 +61,14 @@ impl FrameHistory {
         self.frames.get(index).map_or(now, |frame| frame.heard_at) - start
     }
 
+    /// Drops the frames from before the last absence, which is a silence of [`STALL_TIMEOUT`].
+    pub fn remove_frames_before_absence(&mut self) {
+        let is_after_absence =
+            |&index: &usize| self.frames[index].heard_at - self.frames[index - 1].heard_at > STALL_TIMEOUT;
+        let count = (1..self.frames.len()).rfind(is_after_absence).unwrap_or(0);
+        self.byte_count -= self.frames.drain(..count).map(|frame| frame.get_size()).sum::<usize>();
+    }
+
     pub fn mark_all_unread(&mut self) {
         self.frames.iter_mut().for_each(|frame| frame.is_read = false);
     }

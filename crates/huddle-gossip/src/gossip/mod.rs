@@ -88,6 +88,8 @@ pub struct Gossip {
     new_neighbors: Vec<PeerId>,
     history: FrameHistory,
     is_replay_due: bool,
+    /// Whether this node has started from a checkpoint, and has had a backlog at each block since.
+    is_restored: bool,
 
     neighborhood: Neighborhood,
     loss: LossMeter,
@@ -156,6 +158,7 @@ impl Gossip {
             new_neighbors: Vec::new(),
             history: FrameHistory::default(),
             is_replay_due: false,
+            is_restored: false,
             neighborhood: Neighborhood::default(),
             loss: LossMeter::default(),
             cpu_load: CpuLoad::default(),
@@ -204,6 +207,10 @@ impl Gossip {
         frontier: &Frontier,
         anchors: &[u8],
     ) {
+        // A frame holds only the low bits of its epoch, so one of a much earlier epoch would be read with the wrong roster.
+        if roster.epoch > self.pool.table.epoch + 1 {
+            self.history.remove_frames_before_absence();
+        }
         self.pool.clear();
         self.far_ahead = FarAhead::default();
         self.coder = Coder::default();
@@ -216,6 +223,7 @@ impl Gossip {
         self.set_frontier(now, frontier);
         self.pool.request_conflicting_anchors(now);
         self.history.mark_all_unread();
+        self.is_restored = true;
         self.set_roster(now, roster, None);
     }
 
@@ -250,6 +258,7 @@ impl Gossip {
     pub fn set_frontier(&mut self, now: Instant, frontier: &Frontier) {
         self.pool.table.set_frontier(frontier);
         self.pool.remove_obsolete(now);
+        self.is_restored &= self.pool.table.has_backlog();
         // An ordered event is still an unknown for as long as peers cover it.
         let margin = self.pool.get_max_gap();
         self.coder.remove_unknowns(|EventId { voter, sequence }| {
@@ -423,6 +432,11 @@ impl Gossip {
     /// Returns when `voter` last had an event verified.
     pub fn get_last_event_time(&self, voter: VoterId) -> Option<Instant> {
         self.pool.table.get_chain(voter)?.verified_at
+    }
+
+    /// Returns when this node last heard a turn, or created or verified an event.
+    pub fn get_last_turn_time(&self) -> Option<Instant> {
+        self.last_event_at
     }
 
     /// Returns when a frame last arrived from any peer.

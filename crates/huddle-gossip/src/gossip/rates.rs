@@ -68,7 +68,7 @@ impl Gossip {
     }
 
     /// Returns whether most voters in range take turns without a backlog.
-    fn is_neighborhood_advancing(&self, now: Instant) -> bool {
+    pub(super) fn is_neighborhood_advancing(&self, now: Instant) -> bool {
         let period = self.pacer.get_period();
         2 * self.neighborhood.count_advancing_voters(now, period) > self.neighborhood.count_speakers(now, period)
     }

@@ -12,9 +12,11 @@ use crate::fountain::{self, Encoder, Layout};
 const MAX_ORDER_COUNT: usize = 512;
 /// An order allows for the symbols of this many earlier transmissions, which may have crossed its request.
 const HISTORY_LENGTH: usize = 1024;
-/// The margin for loss, in standard deviations, of an order's last blob. A shortfall in an earlier blob is reported
+/// The margin for loss, in standard deviations, of an order's last blobs. A shortfall in an earlier blob is reported
 /// while later ones are being sent, and costs no round trip.
 const LAST_MARGIN_SIGMAS: f64 = 2.0;
+/// A broadcast blob is one of the last if fewer symbols follow it. A busy channel carries about this many in a round trip.
+const ROUND_TRIP_SYMBOL_COUNT: usize = 6;
 /// Requesters whose recent service differs by less than this are served by shortest and by oldest order in turn.
 const QUANTUM_BYTES: f64 = 64.0 * 1024.0;
 /// Beyond this much recent service, a requester's orders have [`Priority::Spare`].
@@ -150,18 +152,23 @@ impl BlobSender {
             .count() as f64)
             .ln_1p()
             / 2.0;
-        let last_index = blobs.len().saturating_sub(1);
-        for (index, (blob, held_count)) in blobs.into_iter().enumerate() {
+        let mut following_count = 0;
+        for (blob, held_count) in blobs.into_iter().rev() {
             let (missing_count, sent_count) = self.count_symbols(&order, &blob, held_count);
-            let margin_sigmas = LAST_MARGIN_SIGMAS * if index == last_index { 1.0 } else { 0.25 } + multicast_sigmas;
-            // The count is rounded down, which would leave a blob of one symbol almost no margin.
-            let extra_count = usize::from(index == last_index && missing_count == 1 && self.delivery_ratio < 1.0);
+            let is_broadcast = order.destination == Destination::Broadcast;
+            let is_last = following_count < if is_broadcast { ROUND_TRIP_SYMBOL_COUNT } else { 1 };
+            let margin_sigmas = LAST_MARGIN_SIGMAS * if is_last { 1.0 } else { 0.25 } + multicast_sigmas;
+            // The count is rounded down, which would leave a blob of one or two symbols almost no margin.
+            let is_short = if is_last { missing_count == 1 } else { is_broadcast && missing_count <= 2 };
+            let extra_count = usize::from(is_short && self.delivery_ratio < 1.0);
+            following_count += missing_count;
             let count = (fountain::compute_send_count(missing_count, self.delivery_ratio, margin_sigmas) + extra_count)
                 .saturating_sub(sent_count);
             if count > 0 && blob.bytes.len() <= MAX_BLOB_BYTES {
                 order.blobs.push((blob, count.try_into().unwrap_or(u16::MAX)));
             }
         }
+        order.blobs.reverse();
         if self.get_service_bytes(requester) > MAX_URGENT_SERVICE_BYTES {
             order.priority = Priority::Spare;
         }
@@ -224,8 +231,16 @@ impl BlobSender {
         let ActiveOrder { order, .. } = candidates.min_by_key(|active| {
             let is_preferred = matches!(active.requester, Requester::Account(_)) == self.is_account_preferred;
             let symbol_count: usize = active.order.blobs.iter().map(|&(_, count)| usize::from(count)).sum();
+            // A member that has just had its checkpoint must not wait for the others' before it gets its own records.
+            let is_brief = is_shortest_first
+                && symbol_count < ROUND_TRIP_SYMBOL_COUNT
+                && matches!(
+                    (active.requester, active.order.destination),
+                    (Requester::Address(_), Destination::Broadcast)
+                );
             (
                 !is_preferred,
+                !is_brief,
                 (self.get_service_bytes(active.requester) / QUANTUM_BYTES) as u64,
                 is_shortest_first.then_some(symbol_count),
             )
@@ -275,25 +290,54 @@ impl BlobSender {
 mod tests {
     use super::*;
 
-    #[test]
-    fn short_orders_of_many_requesters_do_not_starve_a_long_one() {
-        let (mut sender, now) = (BlobSender::new(800, 0), Instant::default());
-        let create_order = |blob| Order {
+    fn create_order(blobs: impl IntoIterator<Item = Blob>) -> Order {
+        Order {
             topic: Topic::default(),
             destination: Destination::Broadcast,
             priority: Priority::Urgent,
-            blobs: vec![(blob, 0)],
-            report_time: now,
+            blobs: blobs.into_iter().map(|blob| (blob, 0)).collect(),
+            report_time: Instant::default(),
             signing_key: None,
-        };
+        }
+    }
+
+    #[test]
+    fn short_orders_of_many_requesters_do_not_starve_a_long_one() {
+        let (mut sender, now) = (BlobSender::new(800, 0), Instant::default());
         let long_blob = Blob::new(vec![0; 20_000]);
-        sender.set_order(now, Requester::Address(PeerId(0)), 0, create_order(long_blob.clone()));
+        sender.set_order(now, Requester::Address(PeerId(0)), 0, create_order([long_blob.clone()]));
         let mut long_symbol_count = 0;
         for index in 1..=40_u8 {
-            sender.set_order(now, Requester::Address(PeerId(index.into())), 0, create_order(Blob::new(vec![index])));
+            sender.set_order(now, Requester::Address(PeerId(index.into())), 0, create_order([Blob::new(vec![index])]));
             let (_, bytes) = sender.build_symbol(now, Priority::Urgent).unwrap();
             long_symbol_count += usize::from(Symbol::parse(&bytes).unwrap().get_tag() == long_blob.tag());
         }
         assert_eq!(long_symbol_count, 20);
+    }
+
+    fn list_sent_tags(sender: &mut BlobSender) -> Vec<BlobTag> {
+        let symbols = std::iter::from_fn(|| sender.build_symbol(Instant::default(), Priority::Urgent));
+        symbols.map(|(_, bytes)| Symbol::parse(&bytes).unwrap().get_tag()).collect()
+    }
+
+    #[test]
+    fn blob_before_a_short_last_one_gets_the_same_margin() {
+        let mut sender = BlobSender::new(800, 0);
+        sender.delivery_ratio = 0.8;
+        let blobs = [1, 2].map(|byte| Blob::new(vec![byte; 2000]));
+        sender.set_order(Instant::default(), Requester::Address(PeerId(0)), 0, create_order(blobs.clone()));
+        assert_eq!(list_sent_tags(&mut sender), blobs.map(|blob| [blob.tag(); 5]).concat());
+    }
+
+    #[test]
+    fn query_after_a_checkpoint_does_not_wait_for_another_member_s_checkpoint() {
+        let (mut sender, now) = (BlobSender::new(800, 0), Instant::default());
+        let [first, second] = [0, 1].map(|index| Requester::Address(PeerId(index)));
+        sender.set_order(now, first, 0, create_order([Blob::new(vec![0; 70_000])]));
+        list_sent_tags(&mut sender);
+        let answer = Blob::new(vec![1]);
+        sender.set_order(now, second, 0, create_order([Blob::new(vec![2; 20_000])]));
+        sender.set_order(now, first, 1, create_order([answer.clone()]));
+        assert!(list_sent_tags(&mut sender)[..3].contains(&answer.tag()));
     }
 }

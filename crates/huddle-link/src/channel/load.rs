@@ -166,6 +166,7 @@ impl LoadMeter {
             backfill,
             max_own_messages,
             max_own: None,
+            is_flooded: false,
             min_contender_count: 1.0,
             is_stream_uncontended: false,
             senders_per_heard,

@@ -644,6 +644,7 @@ impl ChannelEstimator {
             // A voter that waits for missing events takes few turns, and needs their airtime for the repair.
             let own_turns = OWN_TURN_MARGIN * self.pooled_model.compute_airtime_s(self.own_turn_meter.get_rate());
             service.max_own = Some((fair_share - own_turns).max(fair_share * service.guaranteed / service.total));
+            service.is_flooded = !self.flood.flooders().is_empty();
             if self.is_voter || !self.flood.flooders().is_empty() {
                 service.max_own_messages = service.max_own_messages.min(self.flood.message_limit / 2.0);
             }
