@@ -99,6 +99,33 @@ new sale extends the running ordering by two layers. So requests wait before the
 | No pull within 1 s of a finished ordering | No fewer bytes: the next summary causes it. |
 | Customers double their intervals only from the seventh attempt | The same at normal load, and 7.3 for 8.0 per second in the surge |
 
+## Stages of a purchase
+
+Each cell has the median and p99 in seconds: `arena` with seed 1, and `busy_stall` after its first 20 s with seed 16180001. A link delay is 0.06 s.
+
+| Stage | `arena` | `busy_stall` |
+| --- | --- | --- |
+| A quorum's `Open`s, or the payer's batch | 0.28, 0.76 | 0.05, 0.25 |
+| A till hears the request | 0.06, 0.88 | 0.07, 0.09 |
+| An event holds it | 0.01, 0.42 | 0.10, 0.72 |
+| The first till executes it | 0.37, 1.28 | 0.57, 1.40 |
+| The third does | 0.06, 0.45 | 0.07, 0.51 |
+| The customer has three shares | 0.07, 0.88 | 0.21, 1.24 |
+
+Bugs 1753 and 1754 were fixed. A frequent payer now names any till that has just sent a share as its carrier, and tills omit a grant when they create the event.
+**Neither p99 moved.** On seeds 1 to 3, `arena` had 2.51, 2.56 and 2.52 s for 2.42, 2.77 and 2.53, and its second stage fell to 0.34 s (seed 2). `busy_stall` had 6.0, 3.4 and 5.5 s for 6.9, 4.3 and 4.5,
+and maxima of 13, 8 and 13 s for 24, 17 and 15.
+
+The tail of `arena` lies in bursts of load, in which each step waits for the virtual queue. That of `busy_stall` is its first 15 s: 76 first purchases and their polls exceed the channel, and
+the steady load leaves a tenth of it for the backlog. Both need fewer bytes per sale. The ticket's key, which the request, the event and its repair repeat, is an estimated 85 of 670.
+
+| Attempt | Result |
+| --- | --- |
+| Each share repeats the last one's results | 3 to 4 points more airtime in `busy_stall`, and a higher p99 on both seeds |
+| A backup takes over once the carrier's latest event lacks the request | p99 6.5, 4.7 and 5.9 s for 6.0, 3.4 and 5.5 |
+| Less repair, a shorter least period, or earlier polls | Each was worse in `busy_stall`. A surplus factor of 0.4 nearly doubled the median. |
+| Retries sent twice, with earlier polls | `arena` 2.63, 2.45 and 2.63 s, at 3 points more airtime |
+
 ## Open
 
 - **`busy_stall`** is not self-clocked, and still misses its limit. Its first 10 s serve 90 purchases per second, because 76 new customers repeat their grants until a first sale applies. After 20 s its p99 is 2.1 to 2.5 s at 82% of the airtime.

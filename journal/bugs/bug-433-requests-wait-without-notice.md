@@ -36,5 +36,5 @@ and so before the prefix existed. While the node has a store notice and is not c
 need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A leaver without its
 entries stays in `leaving`. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.
 
-The device simulation's seed 99106523 reaches a leave that waits behind a refund, after `delete_last_copy` has removed the only copy of the account's entries.
-`leave_ends_although_an_earlier_request_waits_for_lost_entries` is expected to fail.
+The device simulation's seed 99106523 of commit `c9b42b31` reached a leave that waits behind a refund, after `delete_last_copy` has removed the only copy of the account's entries.
+The engine's directed test `leave_ends_although_an_earlier_request_waits_for_lost_entries` is expected to fail.

@@ -57,6 +57,8 @@ pub(crate) struct Presence {
     index_length: u32,
     /// The voters of the last completed round.
     heard_voters: Vec<u8>,
+    /// When each voter's last verified share arrived.
+    share_times: BTreeMap<u8, Instant>,
     voter_count: Option<usize>,
     expected_wait: Duration,
 }
@@ -81,6 +83,11 @@ impl Presence {
     /// Returns whether `round` is that of the latest queries, and no quorum has answered it yet.
     pub fn is_current_round(&self, round: u8) -> bool {
         round == self.round && self.round_started_at.is_some()
+    }
+
+    /// Returns whether the voter `index` has answered the latest round.
+    pub fn has_open(&self, index: u8) -> bool {
+        self.opens.contains_key(&index)
     }
 
     /// Records `open`, and returns whether it completes a quorum.
@@ -120,6 +127,7 @@ impl Presence {
             self.confirmation = Some((now, Service::Available));
         }
         self.index_length = self.index_length.max(share.mark.length);
+        self.share_times.insert(share.signer_index, now);
     }
 
     pub fn get_state(&self, now: Instant) -> StallState {
@@ -148,8 +156,12 @@ impl Presence {
         }
     }
 
-    pub fn get_heard_voters(&self) -> &[u8] {
-        &self.heard_voters
+    /// Lists the voters that have just sent a share, or else those of the last round. At a busy stall one voter's [`Open`]
+    /// completes a round, and that voter must not carry all requests of a frequent payer.
+    pub fn list_heard_voters(&self, now: Instant) -> Vec<u8> {
+        let recent = self.share_times.iter().filter(|&(_, &time)| now - time < PRESENCE_TIMEOUT);
+        let voters = Vec::from_iter(recent.map(|(&index, _)| index));
+        if voters.len() > self.heard_voters.len() { voters } else { self.heard_voters.clone() }
     }
 
     pub fn has_several_voters(&self) -> bool {

@@ -25,8 +25,9 @@ const FIRST_PROBE_DELAY: Duration = Duration::from_millis(450);
 const PROBE_COUNT: u32 = 10;
 /// Each later standby sends this many more, for about a second, in which the earlier one's invite reaches it.
 const PROBE_COUNT_PER_RANK: u32 = 7;
-/// By the time of the verdict the customers have backed off, so all copies must be lost less than once in a hundred times.
-const FIRST_REDIRECT_COPY_COUNT: usize = 3;
+/// By the time of the verdict the customers have backed off, so the first redirect is repeated at [`PROBE_INTERVAL`] without
+/// their `Hello`s. At 20% loss, all copies are lost once in a million times, like all probes.
+const FIRST_REDIRECT_REPETITION_COUNT: u32 = 8;
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_millis(100);
 /// Further customers get their redirect after a retry.
 const MAX_WAITING_COUNT: usize = 64;
@@ -68,6 +69,13 @@ pub enum StandbyOutput {
     Invite(Box<Invite>),
 }
 
+struct RepeatedRedirect {
+    frame: Frame,
+    destinations: Vec<Destination>,
+    due_at: Instant,
+    remaining_count: u32,
+}
+
 /// One staff device's watch over one stall. It holds nothing that must survive a crash.
 ///
 /// After any call that takes `now`, drain [`poll_transmit`](Self::poll_transmit) and then [`poll_output`](Self::poll_output).
@@ -85,7 +93,9 @@ pub struct Standby {
     /// When the next probe is due, and how many are unanswered.
     suspicion: Option<(Instant, u32)>,
     waiting_customers: BTreeSet<PeerId>,
-    redirect_copy_count: usize,
+    /// How often the next redirect is repeated.
+    repetition_count: u32,
+    repeated_redirect: Option<RepeatedRedirect>,
     next_redirect_at: Instant,
     outputs: VecDeque<StandbyOutput>,
     transmits: VecDeque<Transmit>,
@@ -110,7 +120,8 @@ impl Standby {
             is_silent: false,
             suspicion: None,
             waiting_customers: BTreeSet::new(),
-            redirect_copy_count: 1,
+            repetition_count: 0,
+            repeated_redirect: None,
             next_redirect_at: now,
             outputs: VecDeque::new(),
             transmits: VecDeque::new(),
@@ -147,7 +158,7 @@ impl Standby {
     }
 
     fn clear_suspicion(&mut self) {
-        (self.is_silent, self.suspicion, self.waiting_customers) = Default::default();
+        (self.is_silent, self.suspicion, self.waiting_customers, self.repeated_redirect) = Default::default();
     }
 
     /// Processes any datagram that the device hears.
@@ -183,16 +194,24 @@ impl Standby {
     }
 
     /// Sends the waiting customers to the stall of `code`, unless the till has answered meanwhile.
-    pub fn send_redirect(&mut self, code: StallCode) {
+    pub fn send_redirect(&mut self, now: Instant, code: StallCode) {
         let mut destinations =
             Vec::from_iter(std::mem::take(&mut self.waiting_customers).into_iter().map(Destination::Peer));
         if self.medium == Medium::Broadcast {
             destinations.truncate(1);
             destinations.fill(Destination::Broadcast);
         }
-        let (frame, copy_count) =
-            (Frame::Redirect(Box::new(code)), std::mem::replace(&mut self.redirect_copy_count, 1));
-        destinations.repeat(copy_count).into_iter().for_each(|destination| self.send_frame(destination, &frame));
+        let (frame, remaining_count) = (Frame::Redirect(Box::new(code)), std::mem::take(&mut self.repetition_count));
+        self.send_copies(now, RepeatedRedirect { frame, destinations, due_at: now, remaining_count });
+    }
+
+    /// Sends `redirect` to each of its destinations, and schedules its next repetition.
+    fn send_copies(&mut self, now: Instant, redirect: RepeatedRedirect) {
+        redirect.destinations.iter().for_each(|&destination| self.send_frame(destination, &redirect.frame));
+        if let Some(remaining_count) = redirect.remaining_count.checked_sub(1) {
+            self.repeated_redirect =
+                Some(RepeatedRedirect { due_at: now + PROBE_INTERVAL, remaining_count, ..redirect });
+        }
     }
 
     /// Sends `invite`, which admits one device to a failover stall, to the staff device with `key`.
@@ -220,17 +239,21 @@ impl Standby {
                 self.send_frame(Destination::Broadcast, &self.probe.clone());
             }
             Some(_) => {
-                (self.is_silent, self.redirect_copy_count) = (true, FIRST_REDIRECT_COPY_COUNT);
+                (self.is_silent, self.repetition_count) = (true, FIRST_REDIRECT_REPETITION_COUNT);
                 self.request_redirect(now);
             }
             None => {}
+        }
+        if let Some(redirect) = self.repeated_redirect.take_if(|redirect| redirect.due_at <= now) {
+            self.send_copies(now, redirect);
         }
         self.transmits.pop_front()
     }
 
     /// Returns when to call [`poll_transmit`](Self::poll_transmit).
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.suspicion.map(|(due_at, _)| due_at)
+        let redirect_time = self.repeated_redirect.as_ref().map(|redirect| redirect.due_at);
+        self.suspicion.map(|(due_at, _)| due_at).into_iter().chain(redirect_time).min()
     }
 }
 
@@ -240,9 +263,7 @@ mod tests {
 
     use super::*;
 
-    /// Bug 1424.
-    #[test]
-    fn verdict_time_does_not_depend_on_earlier_loss() {
+    fn create_standby(now: Instant) -> Standby {
         let config = StandbyConfig {
             group: GroupId([1; 32]),
             group_key: GroupKey([2; 32]),
@@ -251,9 +272,50 @@ mod tests {
             medium: Medium::Broadcast,
             max_payload_bytes: 1200,
         };
-        let mut now = Instant::default();
         let mut standby = Standby::new(now, config).unwrap();
         standby.set_rank(Some(0));
+        standby
+    }
+
+    /// Bug 1510.
+    #[test]
+    fn first_redirect_is_repeated_without_a_further_hello() {
+        let mut now = Instant::default();
+        let mut standby = create_standby(now);
+        let mut customer_link = CustomerLink::new(&GroupId([1; 32]), 1200, 0).unwrap();
+        let session = Session::initiate(&standby.secret.get_exchange_key(), [5; 32]).unwrap();
+        let (first_voter, roster, trusted_epoch, round, opened) = Default::default();
+        let query = Query { first_voter, roster, trusted_epoch, round, opened, parts: vec![Part::Hello] };
+        let hello = customer_link.seal_frame(&codec::encode(&session.seal_query(&query, false)), 1.0).unwrap();
+        standby.handle_datagram(now, PeerId(1), &hello[0]);
+        let genesis = huddle_ledger::testing::create_genesis(0);
+        let code =
+            StallCode::new(genesis.clone(), standby.secret.get_exchange_key(), &genesis.get_initial_roster(), None);
+        let mut redirect_times = Vec::new();
+        while let Some(due_at) = standby.poll_timeout() {
+            now = due_at;
+            let mut transmits = Vec::from_iter(std::iter::from_fn(|| standby.poll_transmit(now)));
+            if standby.poll_output() == Some(StandbyOutput::RedirectNeeded) {
+                standby.send_redirect(now, code.clone());
+                transmits.extend(std::iter::from_fn(|| standby.poll_transmit(now)));
+            }
+            for Transmit { payload, .. } in transmits {
+                if let CustomerInput::Frame(frame) = customer_link.handle_datagram(now, PeerId(0), &payload)
+                    && matches!(codec::decode(&frame), Ok(Frame::Redirect(_)))
+                {
+                    redirect_times.push(now);
+                }
+            }
+        }
+        let verdict_time = Instant::default() + FIRST_PROBE_DELAY + PROBE_INTERVAL * PROBE_COUNT;
+        assert_eq!(redirect_times, Vec::from_iter((0..9).map(|index| verdict_time + PROBE_INTERVAL * index)));
+    }
+
+    /// Bug 1424.
+    #[test]
+    fn verdict_time_does_not_depend_on_earlier_loss() {
+        let mut now = Instant::default();
+        let mut standby = create_standby(now);
         // One in 16 datagrams of another group arrives.
         let mut other_link = CustomerLink::new(&GroupId([5; 32]), 1200, 0).unwrap();
         for datagram in (0..1600).flat_map(|_| other_link.seal_frame(&[0], 1.0).unwrap()).step_by(16) {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
     Destination, GroupId, Hash, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
-    SaleReceipt, SaleRequest, SaleResult, SecretKey, SourceStatus, StallCode, TicketRevocation, Transmit, Verifier,
-    codec,
+    SaleReceipt, SaleRequest, SaleResult, SecretKey, Signature, SourceStatus, StallCode, TicketRevocation, Transmit,
+    Verifier, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
@@ -46,6 +46,8 @@ const FULL_QUERY_REQUEST_COUNT: usize = 6;
 const MAX_INQUIRY_COUNT: usize = 64;
 /// How many of the latest blocks accompany a request.
 const MAX_REVOCATION_COUNT: usize = 4;
+/// An event that holds a request has two signatures and a ticket's key. An idle voter's summaries are much shorter.
+const MIN_CARRYING_EVENT_BYTES: usize = 2 * size_of::<Signature>() + size_of::<PublicKey>();
 /// A customer measures no loss. The repair symbols of a fragmented query assume this much delivery.
 const ASSUMED_DELIVERY_RATIO: f64 = 0.8;
 
@@ -292,7 +294,9 @@ impl Visit {
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) -> bool {
         match self.link.handle_datagram(now, peer, datagram) {
             CustomerInput::Foreign => {
-                self.handle_voter_traffic(peer);
+                if datagram.len() >= MIN_CARRYING_EVENT_BYTES {
+                    self.handle_voter_traffic(peer);
+                }
                 return false;
             }
             CustomerInput::Incomplete => {}
@@ -338,6 +342,7 @@ impl Visit {
         self.voter_peers.insert(open.voter_index, peer);
         let is_acknowledgement = self.presence.is_current_round(open.round) && open.unknown_sales.is_empty();
         let was_unheard = self.get_stall_state(now) == StallState::Unheard;
+        let is_new_voter = self.presence.is_current_round(open.round) && !self.presence.has_open(open.voter_index);
         // At the slowest retries, loss can keep a quorum from answering in one round for longer than the silence timeout.
         self.active_at = now;
         if self.presence.handle_open(now, &open) {
@@ -362,6 +367,9 @@ impl Visit {
             inquiry.should_send_request |= is_news;
             if is_present && (is_news || was_unheard && inquiry.should_send_request) {
                 inquiry.due_at = Some(now);
+            } else if !is_present && is_new_voter && inquiry.should_send_request && !open.unknown_sales.is_empty() {
+                // The slowest retries are a round apart, and a quorum must answer within one.
+                inquiry.due_at = inquiry.due_at.min(Some(now + RETRY_INTERVAL));
             }
         }
     }
@@ -480,7 +488,9 @@ impl Visit {
         let prompt_count =
             if load_factor > 1.0 && !is_ordered { LOADED_PROMPT_ATTEMPT_COUNT } else { PROMPT_ATTEMPT_COUNT };
         let backoff = 1 << attempt_count.saturating_sub(prompt_count).min(u8::BITS);
-        (base * backoff).min(MAX_RETRY_INTERVAL).mul_f64(self.rng.random_range(1.0..1.1))
+        // Attempts that were prompt before the load rose must not all count at once.
+        let max_interval = base.max(2 * (now - self.queried_at)).min(MAX_RETRY_INTERVAL);
+        (base * backoff).min(max_interval).mul_f64(self.rng.random_range(1.0..1.1))
     }
 
     /// Sends everything that is due in one query.
@@ -516,7 +526,7 @@ impl Visit {
         }
         let (round, opened) = self.presence.prepare_round(now);
         let is_present = self.get_stall_state(now) != StallState::Unheard;
-        let heard_voter = self.presence.get_heard_voters().choose(&mut self.rng).copied();
+        let heard_voter = self.presence.list_heard_voters(now).choose(&mut self.rng).copied();
         let query = Query {
             first_voter: heard_voter.filter(|_| is_present).unwrap_or_else(|| self.rng.random()),
             roster: self.roster.as_ref().map(|roster| roster.get_voters().compute_digest().into()),

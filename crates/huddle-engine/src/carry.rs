@@ -70,6 +70,14 @@ fn is_predecessor(earlier: &Item, item: &Item) -> bool {
     pair_nonces(earlier, item).is_some_and(|(earlier, run)| earlier.start < run.start && run.start <= earlier.end)
 }
 
+/// Returns whether both items are equal, apart from the grants that each voter omits by its own ledger.
+pub(crate) fn is_same_request(first: &Item, second: &Item) -> bool {
+    match (first, second) {
+        (Item::Sale(first), Item::Sale(second)) => first.terms == second.terms,
+        _ => first == second,
+    }
+}
+
 fn has_capacity(payload: &Payload) -> bool {
     codec::get_encoded_size(payload) < FULL_PAYLOAD_BYTES
 }
@@ -97,8 +105,26 @@ impl ItemQueue {
         }
     }
 
+    /// Drops `item`, which needs no carrier any more.
     pub fn remove_item(&mut self, item: &Item) {
-        self.items.retain(|queued| queued != item);
+        self.items.retain(|queued| !is_same_request(queued, item));
+        self.held.retain(|held| !is_same_request(&held.item, item));
+    }
+
+    /// Moves `item` into `payload` if it is queued and fits, and returns whether it did.
+    pub fn move_item(&mut self, item: &Item, payload: &mut Payload) -> bool {
+        let is_moved = self.items.contains(item) && payload.try_push(item.clone()).is_ok();
+        self.items.retain(|queued| !is_moved || queued != item);
+        is_moved
+    }
+
+    /// Omits the grants of the queued sale requests that `ledger` has come to know while they waited.
+    pub fn abridge_sales(&mut self, ledger: &Ledger) {
+        for item in &mut self.items {
+            if let Item::Sale(request) = item {
+                **request = ledger.abridge_request(request);
+            }
+        }
     }
 
     /// Records the runs that `event` carries, and skips its creator for the requests that it has evidently missed: those

@@ -107,7 +107,7 @@ impl ItemQueue {
         // that this node cannot read yet.
         let get_timeout = |carrier, &HeldItem { ref item, due_since, .. }: &HeldItem| {
             // In an idle group the carrier of a sale request speaks at once, and its event takes one link delay.
-            if matches!(item, Item::Sale(_)) && gossip.get_last_frame_time() < due_since && !is_busy {
+            if matches!(item, Item::Sale(_)) && gossip.get_last_turn_time() < Some(due_since) && !is_busy {
                 return due_since + gossip.get_round_trip() * 2 / 3 + gossip.get_turn_delay();
             }
             let heard_at = node.ledger.roster().find_voter(carrier).and_then(&get_last_heard);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_types::{Instant, Item};
 
-use crate::carry::HeldItem;
+use crate::carry::{HeldItem, is_same_request};
 
 /// The delay follows the load, which the engine reads again after this time.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ impl Gate {
     }
 
     pub fn remove_item(&mut self, item: &Item) {
-        self.items.retain(|held| held.item != *item);
+        self.items.retain(|held| !is_same_request(&held.item, item));
     }
 
     /// Returns when to call [`Self::release_items`] again.

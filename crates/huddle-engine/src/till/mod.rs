@@ -164,7 +164,9 @@ impl Till {
             }
         }
         let is_needed = !context.is_quorum_present || rank < VOUCHING_VOTER_COUNT;
-        let is_asked = (has_hello || !unknown_sales.is_empty()) && !query.opened.contains(own_index);
+        // This voter's earlier answer may not have stood for a quorum's yet.
+        let is_asked = has_hello && context.is_quorum_present
+            || (has_hello || !unknown_sales.is_empty()) && !query.opened.contains(own_index);
         let needs_acknowledgement = context.batching_delay > MAX_UNACKNOWLEDGED_DELAY
             && rank < VOUCHING_VOTER_COUNT
             && query.parts.iter().any(|part| matches!(part, Part::Request { .. }));

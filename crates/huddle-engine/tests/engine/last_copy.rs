@@ -114,6 +114,21 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
     }
 }
 
+#[test]
+#[should_panic(expected = "bug 433")]
+fn leave_ends_although_an_earlier_request_waits_for_lost_entries() {
+    let mut network = create_group_with_lost_records();
+    let id = network.submit_transfer(0, "after", 1, 1);
+    network.devices[0].engine.leave(network.now).unwrap();
+    network.run_for(Duration::from_secs(600));
+    let engine = &network.devices[0].engine;
+    if engine.get_phase() != Phase::Left {
+        assert_eq!(engine.get_phase(), Phase::Leaving);
+        assert_eq!(engine.get_submission(&id).unwrap().waiting_for, Some(WaitReason::OwnHistory));
+        panic!("bug 433: the leave has not ended after 600 s");
+    }
+}
+
 /// Returns `suffix` after the `new_id_prefix` of device 0.
 fn build_new_id(network: &Network, suffix: &str) -> String {
     network.devices[0].engine.get_status(network.now).new_id_prefix.unwrap() + suffix

@@ -738,3 +738,23 @@ fn retries_outlast_the_deadline_while_a_minority_of_the_voters_answers() {
     stall.muted.clear();
     assert!(!matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
 }
+
+/// Bug 1753.
+#[test]
+fn idle_voters_summaries_do_not_acknowledge_a_lost_request() {
+    let mut stall = Stall::open(4);
+    let mut summary_count = 0;
+    for index in 0..8 {
+        let request = stall.sign_request(&issue_ticket(index), index, 0, 100);
+        stall.muted = vec![CUSTOMER];
+        stall.submit_request(&request);
+        summary_count += stall.count_datagrams(Duration::from_millis(1400), |source| source != CUSTOMER);
+        let queries = stall.sent.iter().filter(|(source, _)| *source == CUSTOMER);
+        let request_bytes = codec::get_encoded_size(&request);
+        assert!(queries.filter(|(_, query)| query.payload.len() > request_bytes).count() >= 5);
+        stall.muted.clear();
+        assert!(matches!(stall.wait_for_result(), SaleResult::Applied { .. }));
+        stall.run_for(Duration::from_secs(5));
+    }
+    assert!(summary_count > 0);
+}

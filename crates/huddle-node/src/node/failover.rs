@@ -41,7 +41,7 @@ impl Node {
         let Some(stall) = self.select_failover_stall(&self.get_stored_group(group_id)?)? else { return Ok(()) };
         // The till sends the chain to a customer that needs it.
         let code = StallCode { chain: Vec::new(), ..stall.create_customer_code()?.stall };
-        self.device.failover.update_standby(&self.device, group_id, |standby, _| standby.send_redirect(code));
+        self.device.failover.update_standby(&self.device, group_id, |standby, now| standby.send_redirect(now, code));
         Ok(())
     }
 
