@@ -50,6 +50,8 @@ pub(crate) struct ServiceRates {
     pub min_contender_count: f64,
     /// Whether the shared stream ignores `min_contender_count`, because those contenders are the members that wait for it.
     pub is_stream_uncontended: bool,
+    /// Among how many servers the shared stream's rates are divided. Loss makes requesters turn to further ones.
+    pub server_count: f64,
     /// How many senders each overheard one stands for, because of loss and range.
     pub senders_per_heard: f64,
     /// The same for turns.
@@ -184,7 +186,7 @@ impl Scheduler {
         }
         backlog.add_datagram(sender, airtime_s);
         if is_own_sync {
-            let stream_rate = SHARED_STREAM_FRACTION * self.rates.guaranteed;
+            let stream_rate = SHARED_STREAM_FRACTION * self.rates.guaranteed / self.rates.server_count;
             self.stream_served_at = now + Duration::from_secs_f64(backlog.0[&None] / stream_rate);
         }
     }
@@ -208,8 +210,11 @@ impl Scheduler {
         let allowed_at = self.own_allowed_at + Duration::from_millis((is_deferred && self.was_bulk_last).into());
         let time = if self.rates.is_exempt_from_max_own(class) { time } else { time.max(allowed_at) };
         let (sent_at, airtime) = self.last_datagram;
-        let is_uncontended = is_shared_stream && self.rates.is_stream_uncontended;
-        let contender_count = if is_uncontended { 1.0 } else { self.rates.min_contender_count };
+        let contender_count = match (is_shared_stream, self.rates.is_stream_uncontended) {
+            (true, true) => self.rates.server_count,
+            (true, false) => self.rates.server_count.max(self.rates.min_contender_count),
+            (false, _) => self.rates.min_contender_count,
+        };
         let time = time.max(sent_at + airtime.mul_f64((contender_count - 1.0) / self.rates.total));
         match class {
             TrafficClass::Message => {
@@ -283,6 +288,7 @@ mod tests {
         is_flooded: false,
         min_contender_count: 1.0,
         is_stream_uncontended: false,
+        server_count: 1.0,
         senders_per_heard: 1.0,
         turns_per_heard: 1.0,
     };
@@ -347,6 +353,16 @@ mod tests {
         let others = [(TrafficClass::Turn, 20), (TrafficClass::Repair, 20), (TrafficClass::Sync, 20)].repeat(8);
         let share = measure_scheduler_share(scheduler, TrafficClass::Sync, &others);
         assert_share(share, SHARED_STREAM_FRACTION * RATES.guaranteed);
+    }
+
+    #[test]
+    fn the_servers_of_a_crowded_channel_divide_the_shared_stream() {
+        let rates = ServiceRates { server_count: 4.0, is_stream_uncontended: true, ..RATES };
+        let create_scheduler = || Scheduler { has_shared_stream: true, ..Scheduler::new(Instant(0), rates) };
+        assert_share(measure_scheduler_share(create_scheduler(), TrafficClass::Sync, &[]), RATES.total / 3.0);
+        let others = [(TrafficClass::Turn, 20), (TrafficClass::Repair, 20), (TrafficClass::Sync, 20)].repeat(8);
+        let share = measure_scheduler_share(create_scheduler(), TrafficClass::Sync, &others);
+        assert_share(share, SHARED_STREAM_FRACTION * RATES.guaranteed / 4.0);
     }
 
     #[test]

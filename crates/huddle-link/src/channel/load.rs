@@ -45,6 +45,8 @@ const CONTENTION_WINDOW: Duration = Duration::from_millis(1500);
 const MAX_CONTENDER_COUNT: f64 = 8.0;
 /// Customers back off once the channel exceeds its target, and their retries end only when the stalls have ordered.
 const MAX_CUSTOMER_FRACTION: f64 = 0.75;
+/// How long the sender of an urgent symbol counts as a server. Several of its symbols in a row may collide.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 const CUSTOMER_TIMEOUT: Duration = Duration::from_secs(5);
 const TIME_CONSTANT_S: f64 = 1.0;
 /// Turns repay what the other classes have borrowed this slowly.
@@ -65,6 +67,8 @@ pub(super) struct LoadMeter {
     meters: [RateMeter; TrafficClass::COUNT],
     pub is_relayed: bool,
     pub message_senders: PeerTable<()>,
+    /// The recent senders of urgent symbols.
+    pub servers: PeerTable<()>,
     /// The traffic that the group key does not open.
     pub foreign: RateMeter,
     /// The part of that between stalls and their customers, which no scheduler grants.
@@ -99,6 +103,7 @@ impl LoadMeter {
         let elapsed_s = elapsed.as_secs_f64();
         self.message_senders
             .remove_unused_since(now.saturating_sub(CONTENTION_WINDOW.mul_f64(BURST_TARGET / shares.service.total)));
+        self.servers.remove_unused_since(now.saturating_sub(SERVER_TIMEOUT));
         for meter in self.meters.iter_mut().chain([&mut self.foreign, &mut self.customers, &mut self.own_customers]) {
             meter.update_rate(elapsed_s, TIME_CONSTANT_S);
         }
@@ -117,7 +122,7 @@ impl LoadMeter {
         let customer_load = (model.compute_airtime_s(self.customers.get_rate()) - reserve).max(0.0);
         self.customer_fraction = (customer_load / get_target(topology)).min(MAX_CUSTOMER_FRACTION);
         let airtime_s = elapsed_s * get_target(topology) * (1.0 - self.customer_fraction);
-        let fraction = self.other_groups.divide_airtime(now, airtime_s, topology.neighbor_count + 1);
+        let fraction = self.other_groups.divide_airtime(now, elapsed_s, airtime_s, topology.neighbor_count + 1);
         let equal_fraction = self.other_groups.compute_equal_fraction(topology.neighbor_count + 1);
         let max_fraction = equal_fraction.max((1.0 - self.foreign_fraction) * max_growth);
         self.foreign_fraction = 1.0 - fraction.min(max_fraction);
@@ -169,6 +174,8 @@ impl LoadMeter {
             is_flooded: false,
             min_contender_count: 1.0,
             is_stream_uncontended: false,
+            // What further streams take beyond the share is other groups' airtime only as far as those use the channel.
+            server_count: (1.0 + self.foreign_fraction * self.servers.len() as f64).min(MAX_CONTENDER_COUNT),
             senders_per_heard,
             turns_per_heard,
         };

@@ -357,6 +357,10 @@ impl ChannelEstimator {
         }
     }
 
+    pub fn record_urgent_symbol(&mut self, now: Instant, peer: PeerId) {
+        self.load.servers.get_or_insert(now, peer);
+    }
+
     pub fn count_customers(&self) -> usize {
         self.load.customer_peers.len()
     }

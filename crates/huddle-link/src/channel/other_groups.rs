@@ -5,7 +5,7 @@
 //! as they leave it, and busy groups have equal periods.
 //!
 //! Collisions hide datagrams at once, and show in the delivery ratio only seconds later. Airtime that they seem to free would
-//! be claimed by every group, so overheard turns count as more than they are.
+//! be claimed by every group, so overheard datagrams count as more than they are.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +18,11 @@ use crate::peer_table::PeerTable;
 /// A turn's airtime counts this many times. A group that takes turns fills whatever part it gets, so it keeps that part
 /// however few of them arrive.
 const TURN_DEMAND_FACTOR: f64 = 1.0 / MIN_DELIVERY_RATIO;
-/// The airtime for which a group keeps its part after its last datagram.
+/// The same for its other datagrams, of which half collide at an offered load of about 1.4. They include an idle group's.
+const PACKET_DEMAND_FACTOR: f64 = 2.0;
+/// After its last datagram a group keeps its part for this much airtime, and for at most this long.
 const MAX_BACKLOG_S: f64 = 0.06;
+const MAX_RELEASE_DELAY_S: f64 = 0.8;
 /// The least fraction that a group claims, however many other senders it hears.
 const MIN_FRACTION: f64 = 0.01;
 
@@ -39,9 +42,13 @@ impl OtherGroups {
     pub fn record_airtime(&mut self, now: Instant, peer: PeerId, group_hint: u8, is_turn: bool, airtime_s: f64) {
         let group = self.groups.entry(group_hint).or_default();
         group.members.get_or_insert(now, peer);
-        // The turns of a small group follow each other's events instead of a period.
-        let is_periodic = is_turn && group.members.len() > MAX_SMALL_VOTER_COUNT;
-        group.backlog_s += airtime_s * if is_periodic { TURN_DEMAND_FACTOR } else { 1.0 };
+        // A small group sends short bursts, which follow its members' events instead of its share.
+        let factor = match (group.members.len() > MAX_SMALL_VOTER_COUNT, is_turn) {
+            (false, _) => 1.0,
+            (true, false) => PACKET_DEMAND_FACTOR,
+            (true, true) => TURN_DEMAND_FACTOR,
+        };
+        group.backlog_s += factor * airtime_s;
     }
 
     /// Returns the fraction that a group of `member_count` members gets if every group is backlogged.
@@ -50,9 +57,9 @@ impl OtherGroups {
         (member_count as f64 / (member_count + other_count) as f64).max(MIN_FRACTION)
     }
 
-    /// Divides the `airtime_s` that was available since the last call, and returns the fraction that a group of
+    /// Divides the `airtime_s` that was available in the last `elapsed_s`, and returns the fraction that a group of
     /// `member_count` members gets.
-    pub fn divide_airtime(&mut self, now: Instant, airtime_s: f64, member_count: usize) -> f64 {
+    pub fn divide_airtime(&mut self, now: Instant, elapsed_s: f64, airtime_s: f64, member_count: usize) -> f64 {
         self.groups.retain(|_, group| {
             group.members.remove_expired(now);
             group.members.len() > 0
@@ -64,7 +71,8 @@ impl OtherGroups {
         let mut remaining_s = airtime_s;
         for group in groups {
             let served_s = group.backlog_s.min(remaining_s * group.members.len() as f64 / unserved_count as f64);
-            group.backlog_s = (group.backlog_s - served_s).min(MAX_BACKLOG_S);
+            let max_backlog_s = MAX_BACKLOG_S.min(served_s * MAX_RELEASE_DELAY_S / elapsed_s);
+            group.backlog_s = (group.backlog_s - served_s).min(max_backlog_s);
             remaining_s -= served_s;
             unserved_count -= group.members.len();
         }
@@ -76,33 +84,43 @@ impl OtherGroups {
 mod tests {
     use super::*;
 
-    const MEMBER_COUNT: u64 = 20;
+    const INTERVAL_S: f64 = 0.2;
+    const LARGE_MEMBER_COUNT: usize = 20;
 
-    /// Returns the fraction that a group gets beside `group_count` others of its size, which together use `load`.
-    fn measure_fraction(group_count: u8, is_turn: bool, load: f64) -> f64 {
+    /// Returns the fraction that a group of `member_count` gets beside `group_count` others of its size, after they have
+    /// together used each of `loads` for one interval.
+    fn measure_fraction(group_count: u8, member_count: usize, is_turn: bool, loads: &[f64]) -> f64 {
         let (mut others, mut fraction) = (OtherGroups::default(), 0.0);
-        for _ in 0..50 {
-            let airtime_s = 0.2 * load / f64::from(group_count) / MEMBER_COUNT as f64;
-            for (hint, peer) in (0..group_count).flat_map(|hint| (0..MEMBER_COUNT).map(move |peer| (hint, peer))) {
-                others.record_airtime(Instant(0), PeerId(peer), hint, is_turn, airtime_s);
+        for load in loads {
+            let airtime_s = INTERVAL_S * load / f64::from(group_count) / member_count as f64;
+            for (hint, peer) in (0..group_count).flat_map(|hint| (0..member_count).map(move |peer| (hint, peer))) {
+                others.record_airtime(Instant(0), PeerId(peer as u64), hint, is_turn, airtime_s);
             }
-            fraction = others.divide_airtime(Instant(0), 0.2, MEMBER_COUNT as usize);
+            fraction = others.divide_airtime(Instant(0), INTERVAL_S, INTERVAL_S, member_count);
         }
         fraction
     }
 
     #[test]
-    fn a_group_gets_what_the_others_leave_and_at_least_an_equal_part() {
+    fn a_group_gets_what_small_groups_leave_and_at_least_an_equal_part() {
         for load in [0.1, 0.5, 0.9] {
-            let fraction = measure_fraction(30, false, load);
+            let fraction = measure_fraction(30, 4, true, &[load; 50]);
             assert!((fraction + load - 1.0).abs() < 0.01, "load is {load}, fraction is {fraction}");
         }
-        assert!((measure_fraction(3, false, 1.1) - 0.25).abs() < 0.01);
+        assert!((measure_fraction(3, 4, true, &[1.1; 50]) - 0.25).abs() < 0.01);
     }
 
     #[test]
-    fn groups_keep_their_parts_while_most_of_their_turns_collide() {
-        let fraction = measure_fraction(3, true, 0.3 * 0.75);
-        assert!((fraction - 0.25).abs() < 0.01, "fraction is {fraction}");
+    fn large_groups_keep_their_parts_while_their_datagrams_collide() {
+        for (is_turn, delivery_ratio) in [(true, 0.3), (false, 0.55)] {
+            let fraction = measure_fraction(3, LARGE_MEMBER_COUNT, is_turn, &[delivery_ratio * 0.75; 50]);
+            assert!((fraction - 0.25).abs() < 0.01, "is_turn is {is_turn}, fraction is {fraction}");
+        }
+    }
+
+    #[test]
+    fn many_groups_release_their_parts_within_a_second() {
+        let loads = [[1.0; 5], [0.0; 5]].concat();
+        assert!(measure_fraction(30, LARGE_MEMBER_COUNT, true, &loads) > 0.99);
     }
 }
