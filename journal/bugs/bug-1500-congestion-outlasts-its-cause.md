@@ -1,10 +1,12 @@
-# Bug 1500: congestion on a contended channel outlasts its cause (open)
+# Bug 1500: congestion on a contended channel outlasts its cause
 
 - **Found by** the site's rehearsals on real processes: a peak group, 11 kitties and 8 stalls (670 phones) open within 50 s on one channel of 6 Mbit/s.
 - **Symptom.** For over a minute after formation, kitties without payments keep sending, present voters are suspended and resume, and the peak group has 41 to 50 of its 80 voters.
   The p99 was 3.4 and 18 s in two runs on an idle machine, and 70 to 150 s on busy ones.
-- **Expected to fail:** `six_groups_without_payments_become_idle_after_a_short_outage`. Six groups of 18 share 300 kbit/s, and five voters of each are out of range for 15 s.
-  From 40 to 50 s after their return the airtime is 74 to 94% on seeds 1 to 10, against about 10% before the outage. The test fails for real on a violation.
+- **Cause.** Collisions looked like free airtime, a least charge per datagram starved repair and sync, and each server claimed the stream's guarantee. Congestion also added unordered events and suspensions.
+- **Fix.** See [the crowded channel](../crowded-channel.md) and [quiet groups](../quiet-groups.md#many-quiet-groups-on-one-channel). The sections below were written before it.
+- **Test.** `six_groups_without_payments_become_idle_after_a_short_outage`. Six groups of 18 share 300 kbit/s, and five voters of each are out of range for 15 s.
+  From 40 to 50 s after their return the airtime was 74 to 94% on seeds 1 to 10, against about 10% before the outage.
 
 The test needs no batches, commit time, CPU budget or late headers. That the rehearsals have the same cause is an inference from their symptoms.
 
@@ -39,21 +41,3 @@ So there are two effects: a slow recovery on every seed, and a congestion collap
 | 180 to 200 | 87 | 3,578 | 3,083 | 389 | 0.49 |
 
 Each group's total share stayed at about 0.126, yet the sync alone offered up to 92% of the channel. The measured round trip stayed near 0.2 s at periods of 2 to 5 s.
-
-## From reading, not tested
-
-- **What keeps a group active.** Every `ReportSilence`, `Resume` and checkpoint signature needs the end of a block. Meanwhile any such item other than a report makes
-  the monitor report a voter after three missed rounds, without waiting 3 s. On a contended channel that can start the next epoch.
-- **A changing period.** A round counts as at most 240 ms and the timeout is 720 ms. So a voter whose period is over three times the majority's is reported, although it sends every turn.
-  Each voter measures its own share, which alternated between about 0.05 and 0.10 with the sync's activity. A voter that yields to a sync takes no turn.
-- **Why the shares do not hold.** The scheduler charges only the datagrams that it overhears, so collisions make it grant more. The limit on a member's messages assumes at most
-  8 senders (`MAX_CONTENDER_COUNT`), and here there are 18. Every server of a shared stream claims half of the guaranteed share for itself.
-- **Late headers** keep their arrival time, and are delivered whenever the station sends or wakes, so they should matter mainly to a group that has just been idle. `OtherGroups` keeps
-  only 60 ms of backlog, and a header can be 250 ms late, so such a group may overestimate its share at first. The simulator does not defer headers.
-
-## Most promising fix (a guess)
-
-1. Bound the traffic other than turns without relying on overhearing: while the offered load exceeds 1, limit each node's messages, repair and sync together to its equal part of the group's share.
-   `ServiceRates::max_own` already does that under a flood. Slowing the pulls alone did not help.
-2. Find why a group with exactly a quorum of current voters finishes almost no block, and why it still suspends voters that have been audible for a minute.
-   Their events probably stay unordered until they have pulled the backlog. A roster change that spares a voter with a recent event would save the later epochs, but changes the format.

@@ -1,0 +1,70 @@
+# A channel that many large groups fill
+
+## Problem
+
+[Bug 1500](bugs/bug-1500-congestion-outlasts-its-cause.md): congestion outlasted its cause. A temporary trace summed the bytes that all nodes offered, by class and second, beside
+the senders' own estimates. It showed three causes. [Quiet groups](quiet-groups.md#many-quiet-groups-on-one-channel) has those in membership. All figures are simulated, with one run per seed.
+
+## 1. Collisions looked like free airtime
+
+In the bug's test the load rose from 0.7 to 3.3 times the channel within 7 s, while the senders' estimate of it *fell* from 0.67 to 0.28. Other groups' airtime counted at 0.8 unless
+they were backlogged. A saturated channel delivers under 0.8, so it looked below the target of 0.68, and all six groups claimed the same slack. That caused collisions, which hid more.
+The delivery ratio corrects for them only when a sender is next heard, seconds later.
+
+| Six groups of 18 at 300 kbit/s, seeds 1 to 3 | Highest load of 2 s after the return | Idle after, s |
+| --- | --- | --- |
+| Before | 3.5, 3.2, 1.2 | Over 150, over 150, 90 |
+| Others count at 1.0 | 1.1, 1.3, 1.6 | 90, 110, 90 |
+| A falling total frees nothing, only changed proportions do | 4.6, 1.4, 1.9 | Over 150, 90, 100 |
+| Both | 1.0, 1.3, 1.3 | 100, 100, 80 |
+| The share is at most the group's part of the heard traffic, plus the slack | 1.3, 1.2, 1.7 | 90, 100, 80 |
+| That, and pulls wait for four answers' airtime | 1.2, 1.0, 1.2 | Over 150, 120, 120 |
+| Others count at 1.0, and shares grow far more slowly | 1.0, 1.2, 1.2 | 80, 110, 110 |
+| **Turns count four times, the rest at 1.0** | 1.1, 1.1, 1.1 | 100, 90, 80 |
+| That at 1.2, and each member's messages keep to an equal part | 1.5, 1.3, 0.9 | 100, 110, 90 |
+| The chosen row with the changes to quiet groups | 0.9, 0.9, 0.8 | 30, 20, 30 |
+
+The chosen rule needs no new state, and also acts when idle groups wake together. It raised the arrivals' p99 in `arena` from 2.6, 2.5 and 2.9 s to 3.7, 2.5 and 5.3 s, because a stall's
+turns do not fill its part. So groups of up to eight count at 1.0, which gave 2.3, 2.4 and 3.3 s.
+
+Groups that form take few turns, and their load still reached 2.1, 1.0 and 2.5, with formations of 80, 61 and 104 s. With other datagrams counted twice, a part released after at
+most 0.8 s and section 3, it was 1.1, 1.2 and 1.2, with 62, 67 and 74 s.
+
+## 2. The least charge starved repair and sync
+
+Nine groups of 50 at 6 Mbit/s (`crowded_channel.toml`) never exceeded a load of 0.85, and still had not converged 65 s after a pause. Everything but turns had about a tenth of the channel.
+Each datagram was charged at least 1.5 ms, to bound a lone group's datagrams per second. Against a tenth of the channel that left about 20 per second for all pulls, carries and symbols.
+The least charge now shrinks with the group's fraction.
+
+| Measured together with section 1 | Before | After |
+| --- | --- | --- |
+| `crowded_channel`, seed 1: formation, payments' p99, arrivals' p99 | 44 s, 29 s, 8 payments pending | 12, 2.5 and 10 s |
+| Seed 2 | | 14, 3.4 and 16 s |
+| `camp` for 90 s, seed 1: the same, and false suspensions | 56, 0.93 and 2.9 s; 24 | 33, 0.68 and 4.3 s; 4 |
+| `neighbours` for 60 s, seed 1: p99 | 1.03 s | 0.94 s |
+
+The runs of seed 1 counted every group's turns four times and its other datagrams at 1.2.
+
+## 3. Every server claimed the stream's guarantee
+
+Loss makes requesters turn to further servers. Six groups of 30 shared 1.5 Mbit/s at 5 transfers/s each, and about half of the members had 75% loss for 22 s, between two pauses.
+Each group then had three to four servers, and the load stayed near 1.15 against shares of 0.74 in all. The servers of the last 3 s now divide the stream, as far as other groups use the channel.
+
+| Seeds 1 and 2 | Payments' p50, s | p99, s | Arrivals' p50, s |
+| --- | --- | --- | --- |
+| Before | 20, 15 | 64, 57 | 49, 47 |
+| **Servers divide the stream** | 6.8, 4.9 | 48, 52 | 40, 38 |
+| Each other server counts twice | 13, 14 | 66, 61 | 47, 50 |
+| The chosen row, and the loss is averaged over 4 s | 6.0, 9.1 | 47, 58 | 38, 46 |
+| That, and turns leave the stream no extra airtime | 8.1, 9.8 | 76, 86, not converged | 72, 78 |
+
+## Costs and open points
+
+- **`campsite` is slower.** It has no contention, so claiming too much cost nothing there. On seed 1 with 90 s of load and the changes to quiet groups, the p50 and p99 were 0.86 and 2.1 s with
+  the old rules, and are 1.6 and 6.7 s at 34% airtime. Formation takes 93 s instead of 66. Factors of 2 and 1.5 gave 1.4 and 5.7 s. A quiet group probably fills only part of its share.
+  Counting more only after collisions have been seen was not tried.
+- The offered load is not bounded by construction. Members that start to send together each have one free datagram, and the scenario of section 3 still reaches 1.2 to 1.3 for seconds.
+- That scenario needs about 50 s to recover. Its turns grow to 1,600 bytes and its period to 4 s, with over two symbols for each chunk of an event.
+- `two_peaks` had a p99 of 1.5 s in 40 s of load on seed 1. A lone group's rules did not change.
+
+**Wrong guesses:** that pulls were too frequent, that messages needed a lower limit, and that the festival's channels failed as the bug's test does. At 6 Mbit/s the simulator showed starvation, not collisions.
