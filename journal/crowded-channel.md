@@ -63,6 +63,7 @@ Each group then had three to four servers, and the load stayed near 1.15 against
 - **`campsite` is slower.** It has no contention, so claiming too much cost nothing there. On seed 1 with 90 s of load and the changes to quiet groups, the p50 and p99 were 0.86 and 2.1 s with
   the old rules, and are 1.6 and 6.7 s at 34% airtime. Formation takes 93 s instead of 66. Factors of 2 and 1.5 gave 1.4 and 5.7 s. A quiet group probably fills only part of its share.
   Counting more only after collisions have been seen was not tried.
+- Beside 30 small groups that use 90% of the target, a burst now gets the remaining 10% instead of over 25%, and the unit test of that surplus was replaced. `arena`'s figures above measure this for stalls.
 - The offered load is not bounded by construction. Members that start to send together each have one free datagram, and the scenario of section 3 still reaches 1.2 to 1.3 for seconds.
 - That scenario needs about 50 s to recover. Its turns grow to 1,600 bytes and its period to 4 s, with over two symbols for each chunk of an event.
 - `two_peaks` had a p99 of 1.5 s in 40 s of load on seed 1. A lone group's rules did not change.
