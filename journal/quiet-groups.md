@@ -128,7 +128,8 @@ The ledger cannot see the channel, and its fallback of 8 blocks would have suspe
 they send anyway. All three rules apply only on a crowded channel, where airtime is scarce and slack is worth less. A lone group sends the same bytes as before.
 
 With the [scheduler's fixes](bugs/bug-1500-congestion-outlasts-its-cause.md) as well, the bug's scenario is idle after 25, 20, 25 and 40 s on seeds 1 to 4. `camp` holds on seeds 2 and 3,
-with a p99 of 1.2 and 1.0 s and arrivals of 2.7 s. Without those fixes, `campsite` had a p99 of 3.0 and 2.5 s on seeds 1 and 2, and seed 1 had 2.3 s at 54% airtime instead of 43% before this section's changes.
+with a p99 of 1.2 and 1.0 s and arrivals of 2.7 s. **Seed 1 misses both limits,** with 11.4 and 6.6 s. Each is one payment, submitted about a second before the drain wakes every sleeper.
+The payee saw the first as final after 0.5 s, and why the payer did not was not traced. Without those fixes, `campsite` had a p99 of 3.0 and 2.5 s on seeds 1 and 2, and seed 1 had 2.3 s at 54% airtime instead of 43% before this section's changes.
 With them, seed 2 has a median of 1.7 s instead of 0.85 s, and a p99 of 6.1 s.
 
 ### Roster changes on a fast channel
