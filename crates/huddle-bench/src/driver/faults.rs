@@ -91,9 +91,7 @@ impl Group {
         }
         match kind {
             FaultKind::Partition | FaultKind::Degrade | FaultKind::ClockSkew => {
-                let member = self.get_member_mut(node);
-                member.conditions.insert(kind);
-                member.has_stepped_clock |= kind == FaultKind::ClockSkew;
+                self.get_member_mut(node).conditions.insert(kind);
                 self.set_condition(node, kind, Some(planned));
             }
             FaultKind::Leave | FaultKind::Sleep => {
@@ -187,7 +185,11 @@ impl Group {
                 Command::SetRadioFault(RadioFault::Partition(side.map(|id| Partition { id, one_way })))
             }
             FaultKind::Degrade => Command::SetRadioFault(RadioFault::Degrade(fault.loss)),
-            _ => Command::SetClockOffset((fault.offset_s.unwrap_or(0.0) * 1000.0) as i64),
+            _ => {
+                let member = self.get_member_mut(node);
+                member.purchases_at_clock_step.extend(&member.unanswered);
+                Command::SetClockOffset((fault.offset_s.unwrap_or(0.0) * 1000.0) as i64)
+            }
         };
         self.send_command(node, command);
     }

@@ -43,8 +43,8 @@ pub(super) struct Member {
     pub is_host: bool,
     /// Whether it joined a stall with a ticket.
     pub is_customer: bool,
-    /// Whether a fault has stepped its wall clock. A forward step looks like a suspend, so unsigned purchases lapse early.
-    pub has_stepped_clock: bool,
+    /// The purchases that had no result at a step of its wall clock. A step in either direction counts against their timeout.
+    pub purchases_at_clock_step: BTreeSet<TransferId>,
     /// Whether it is a customer without a ledger, and whether its node has run.
     pub is_light: bool,
     pub has_started: bool,
@@ -76,7 +76,7 @@ impl Member {
             has_account: false,
             is_host: false,
             is_customer: false,
-            has_stepped_clock: false,
+            purchases_at_clock_step: BTreeSet::new(),
             is_light: false,
             has_started: false,
             unanswered: BTreeSet::new(),

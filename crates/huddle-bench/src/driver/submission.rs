@@ -123,7 +123,7 @@ impl Group {
         if code == "unreachable" && self.members[&node].is_light && !self.members[&node].unacknowledged.contains(&id) {
             return;
         }
-        let can_lapse_early = self.members[&node].is_light && self.members[&node].has_stepped_clock;
+        let can_lapse_early = self.members[&node].purchases_at_clock_step.contains(&id);
         let is_lapsed = code == "lapsed" && (can_lapse_early || self.analysis.can_have_lapsed(id, time.0));
         let is_permanent = is_dissolved
             || is_lapsed
