@@ -32,9 +32,11 @@ and so before the prefix existed. While the node has a store notice and is not c
 `--timeout`. The cost is that it has submitted nothing if it is interrupted meanwhile. The test, which covers only that delay, is
 `payment_on_a_restored_store_waits_for_the_id_prefix_and_is_submitted_after_a_timeout`.
 
-**Open.** An id gets no prefix if it is drawn before the node has one: after that delay, with `--no-wait`, or on a wiped store. Such ids and all others wait until a member with the entries is in range, and a leave waits behind them. So do refunds and ticket payments, which
-need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A leaver without its
-entries stays in `leaving`. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.
+**A leave behind such a request** waited for good, and its member kept the vote (device simulation, seed 99106523). It now passes the pending requests if all of them depend on the
+missed entries, and a quorum has signed that it lacks those. No timer decides that. The requests stay `pending`: the ledger can no longer execute them, and a holder that returns
+still shows whether it had. The cost is that a request which had not executed then ends as `not_member`, although the holder was only out of range. The test is
+`leave_passes_a_request_whose_result_no_member_holds`.
 
-The device simulation's seed 99106523 of commit `c9b42b31` reached a leave that waits behind a refund, after `delete_last_copy` has removed the only copy of the account's entries.
-The engine's directed test `leave_ends_although_an_earlier_request_waits_for_lost_entries` is expected to fail.
+**Open.** An id gets no prefix if it is drawn before the node has one: after that delay, with `--no-wait`, or on a wiped store. Such ids and all others wait until a member with the entries is in range. So do refunds and ticket payments, which
+need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A customer with a ledger
+asks no quorum, so its leave still waits. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.

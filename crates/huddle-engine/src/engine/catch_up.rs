@@ -38,6 +38,7 @@ macro_rules! build_replication_context {
             verifier: &*$engine.verifier,
             account: $engine.order.own_account,
             is_leaving: $engine.local.is_leaving,
+            has_pending_request: $engine.outbox.get_request_count() > 0,
             is_restored: $engine.signer.is_restored,
             unknown_entries_end: $engine.local.unknown_entries_end,
             reported_length: $engine.report.head.length,
@@ -257,6 +258,18 @@ impl Engine {
 
     pub(super) fn is_restoring_log(&self) -> bool {
         self.find_log_gap().is_some() && self.replication.is_restoring_log(&self.build_replication_context())
+    }
+
+    /// Returns whether this node is leaving, and each of its pending requests depends on entries that a quorum lacks too.
+    /// Those requests may never have a result, so the leave passes them.
+    pub(super) fn can_leave_with_pending_requests(&self) -> bool {
+        self.local.is_leaving
+            && self.outbox.get_request_count() > 0
+            && self.replication.are_gaps_lost(&self.build_replication_context())
+            && self
+                .outbox
+                .iter_requests()
+                .all(|client| self.planner().depends_on_unknown_entries(&client.id, &client.request))
     }
 
     pub(super) fn build_replication_context(&self) -> log_replication::Context<'_> {

@@ -244,7 +244,8 @@ impl Engine {
     }
 
     pub(super) fn queue_departure(&mut self) {
-        match self.membership.find_departure(&self.planner(), || self.needs_notice()) {
+        let can_pass_requests = self.can_leave_with_pending_requests();
+        match self.membership.find_departure(&self.planner(), can_pass_requests, || self.needs_notice()) {
             Some(Operation::Leave) if self.await_ticket_blocks() => {}
             Some(Operation::Leave) if self.membership.must_await_joiner(self.node()) => {
                 self.set_outbox_retry(Some(self.now + self.gossip.get_period()));
@@ -298,7 +299,9 @@ impl Engine {
         if with_context!(self, |context| self.membership.update_refresh(context, may_have_vote, is_return_pending)) {
             return Phase::Left;
         }
-        if let Some(phase) = membership::find_terminal_phase(&self.planner(), self.replication.has_started_handover()) {
+        let (has_started_handover, can_pass_requests) =
+            (self.replication.has_started_handover(), self.can_leave_with_pending_requests());
+        if let Some(phase) = membership::find_terminal_phase(&self.planner(), has_started_handover, can_pass_requests) {
             return self.postpone_terminal_phase(phase);
         }
         // During a commit the notice is not queued yet. `min_voters` can keep a voter in the roster of an idle group.

@@ -268,7 +268,8 @@ impl Engine {
         if self.commits.is_running() {
             return Ok(());
         }
-        let is_retry_due = self.check_timer(self.submissions.get_retry_time());
+        let is_retry_due =
+            self.check_timer(self.submissions.get_retry_time()) || self.can_leave_with_pending_requests();
         let can_sign = self.freshness.is_ready() || self.can_pay_before_sync();
         let Some(earlier_prerequisites) = can_sign.then(|| self.submissions.start_update(is_retry_due)).flatten()
         else {

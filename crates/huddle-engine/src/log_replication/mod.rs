@@ -49,6 +49,8 @@ pub(crate) struct Context<'a> {
     pub is_account_closed: bool,
     /// Whether the client has asked to leave.
     pub is_leaving: bool,
+    /// Whether a client's request has no result.
+    pub has_pending_request: bool,
     /// Whether this store was restored, or has replaced a lost one.
     pub is_restored: bool,
     /// Below this position, a gap may hide entries that a lost store of this account submitted.

@@ -58,21 +58,29 @@ fn is_senior_voter(context: &Context) -> bool {
 impl LogReplication {
     /// Returns whether this node still fetches what a lost or restored store held, or one of the group's two copies.
     pub fn is_restoring_log(&self, context: &Context) -> bool {
-        let (restore, roster) = (&self.restore, context.ledger.roster());
+        let restore = &self.restore;
         let is_needed = |gap: &Range<Position>| {
             is_senior_voter(context)
                 || context.is_restored && restore.verified_length.is_none_or(|length| gap.start < length)
                 || gap.start < context.unknown_entries_end
         };
-        let lacks_records =
-            |voter: &&Voter| Some(voter.account) == context.account || restore.lacking_voters.contains(&voter.account);
         self.get_log_gaps().first().is_some_and(is_needed)
             && !context.is_customer
             && !context.store.are_foreign_records_discarded()
             // The voters of a dissolved group may never meet again.
             && (!self.is_backfill_stalled(context.failed_backfill_count)
-                || !context.ledger.is_closed()
-                    && roster.voters.iter().filter(lacks_records).count() < roster.get_quorum())
+                || !context.ledger.is_closed() && !self.are_gaps_lost(context))
+    }
+
+    /// Returns whether no member answers the backfill, and a quorum has signed that it holds no part of this node's gaps.
+    pub fn are_gaps_lost(&self, context: &Context) -> bool {
+        let roster = context.ledger.roster();
+        let lacks_records = |voter: &&Voter| {
+            Some(voter.account) == context.account || self.restore.lacking_voters.contains(&voter.account)
+        };
+        !self.get_log_gaps().is_empty()
+            && self.is_backfill_stalled(context.failed_backfill_count)
+            && roster.voters.iter().filter(lacks_records).count() >= roster.get_quorum()
     }
 
     /// Like [`Self::is_restoring_log`], but not for a device that only lacks entries of an earlier membership.
@@ -104,7 +112,9 @@ impl LogReplication {
         if context.is_account_closed {
             self.restore.verified_length = None;
         }
-        let has_ended = context.is_account_closed || context.is_leaving || context.ledger.is_dissolved();
+        // A leave waits for the pending requests, unless the replies show that their results are lost.
+        let has_ended = (context.is_account_closed || context.is_leaving) && !context.has_pending_request
+            || context.ledger.is_dissolved();
         if has_ended || !self.is_backfill_stalled(context.failed_backfill_count) || !self.is_restoring_log(context) {
             return None;
         }

@@ -94,8 +94,14 @@ impl Membership {
         true
     }
 
-    /// Returns the `Leave` or `Suspend` that the client has asked for, if it is the account's next entry.
-    pub fn find_departure(&self, planner: &Planner, needs_notice: impl FnOnce() -> bool) -> Option<Operation> {
+    /// Returns the `Leave` or `Suspend` that the client has asked for, if it is the account's next entry. A `Leave` follows
+    /// the pending requests, unless `can_pass_requests`.
+    pub fn find_departure(
+        &self,
+        planner: &Planner,
+        can_pass_requests: bool,
+        needs_notice: impl FnOnce() -> bool,
+    ) -> Option<Operation> {
         let (node, outbox) = (planner.node, planner.outbox);
         // An account that is open again was rejoined by a later store, which ends this store's leave.
         if !node.local.is_leaving && !self.is_sleep_requested() || self.was_closed || !node.has_open_account() {
@@ -107,7 +113,8 @@ impl Membership {
             || planner.has_pending_refund_before(SubmissionIndex::MAX);
         match (node.local.is_leaving, find_pending_operation(node, outbox)) {
             (true, Some(Operation::Leave)) => None,
-            (true, _) => (!has_unassigned_requests && !may_have_superseded_request(node)).then_some(Operation::Leave),
+            (true, _) => ((can_pass_requests || !has_unassigned_requests) && !may_have_superseded_request(node))
+                .then_some(Operation::Leave),
             (false, Some(Operation::Resume { .. })) => Some(Operation::Suspend),
             (false, None) => needs_notice().then_some(Operation::Suspend),
             (false, Some(_)) => None,

@@ -30,8 +30,13 @@ pub(crate) fn is_cancelled_join(node: NodeView, outbox: &Outbox) -> bool {
     node.local.is_leaving && !node.has_ledger() && !node.status.is_restored && outbox.list_indices().is_empty()
 }
 
-/// Returns the phase that follows this node's last service to the group, if its participation has ended.
-pub(crate) fn find_terminal_phase(planner: &Planner, has_started_handover: bool) -> Option<Phase> {
+/// Returns the phase that follows this node's last service to the group, if its participation has ended. A leave ends
+/// after the pending requests, unless `can_pass_requests`.
+pub(crate) fn find_terminal_phase(
+    planner: &Planner,
+    has_started_handover: bool,
+    can_pass_requests: bool,
+) -> Option<Phase> {
     let (node, outbox, ledger) = (planner.node, planner.outbox, planner.node.ledger);
     if ledger.is_closed() {
         return Some(Phase::Dissolved);
@@ -55,7 +60,7 @@ pub(crate) fn find_terminal_phase(planner: &Planner, has_started_handover: bool)
             if node.local.join.is_none()
                 && !is_voter()
                 && !is_leaving_after_restore(node)
-                && outbox.get_request_count() == 0
+                && (outbox.get_request_count() == 0 || can_pass_requests)
                 && !planner.is_void_pending() =>
         {
             Some(Phase::Left)

@@ -114,21 +114,6 @@ fn request_ends_although_no_member_holds_the_missed_own_entries() {
     }
 }
 
-#[test]
-#[should_panic(expected = "bug 433")]
-fn leave_ends_although_an_earlier_request_waits_for_lost_entries() {
-    let mut network = create_group_with_lost_records();
-    let id = network.submit_transfer(0, "after", 1, 1);
-    network.devices[0].engine.leave(network.now).unwrap();
-    network.run_for(Duration::from_secs(600));
-    let engine = &network.devices[0].engine;
-    if engine.get_phase() != Phase::Left {
-        assert_eq!(engine.get_phase(), Phase::Leaving);
-        assert_eq!(engine.get_submission(&id).unwrap().waiting_for, Some(WaitReason::OwnHistory));
-        panic!("bug 433: the leave has not ended after 600 s");
-    }
-}
-
 /// Returns `suffix` after the `new_id_prefix` of device 0.
 fn build_new_id(network: &Network, suffix: &str) -> String {
     network.devices[0].engine.get_status(network.now).new_id_prefix.unwrap() + suffix
@@ -208,6 +193,27 @@ fn member_can_leave_and_host_can_dissolve_although_no_member_holds_the_missed_ow
     let id = network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap().id;
     (0..2).for_each(|index| network.wait_for_phase(index, Phase::Dissolved));
     assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Applied);
+}
+
+/// Bug 433.
+#[test]
+fn leave_passes_a_request_whose_result_no_member_holds() {
+    for is_restarted in [false, true] {
+        let mut network = create_group_with_lost_records();
+        let id = network.submit_transfer(0, "possibly-paid", 1, 1);
+        network.devices[0].engine.leave(network.now).unwrap();
+        for has_left in [false, true] {
+            if is_restarted {
+                let disk = network.devices[0].disk.clone();
+                network.replace_device(0, disk);
+            }
+            network.run_for(Duration::from_secs(30));
+            assert_eq!(network.devices[1].engine.get_status(network.now).voter_count, 1);
+            network.wait_for_phase(0, Phase::Left);
+            let view = network.devices[0].engine.get_submission(&id).unwrap();
+            assert!(view.is_in_progress() && view.waiting_for == Some(WaitReason::OwnHistory), "{has_left}: {view:?}");
+        }
+    }
 }
 
 #[test]
