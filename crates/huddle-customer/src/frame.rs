@@ -1,5 +1,7 @@
 //! The frames between a customer and a stall's voters. [`huddle_link::CustomerLink`] carries their encoding.
 
+use std::time::Duration;
+
 use huddle_types::{
     Epoch, ExchangeKey, GroupId, Hash, PaymentSource, PublicKey, PurchaseId, ResultShare, ResultSubject, RosterDigest,
     SaleId, SaleRequest, SecretKey, Signature, TicketRevocation, Verifier,
@@ -7,6 +9,9 @@ use huddle_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::RosterProof;
+
+/// The longest time for which a voter collects answers for one share.
+pub const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 
 /// Voters by their index in [`huddle_types::VoterKeys`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

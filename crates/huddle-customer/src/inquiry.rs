@@ -1,13 +1,14 @@
 //! One question to a stall, and the shares that have answered it so far.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use huddle_types::{
     GroupId, Instant, PublicKey, PurchaseId, ResultShare, ResultSubject, SaleId, SaleReceipt, SaleRequest, SaleResult,
     StallCode,
 };
 
-use crate::frame::{Echo, Nonce, SourceQuery, Subject, VoterSet};
+use crate::frame::{Echo, MAX_SHARE_INTERVAL, Nonce, SourceQuery, Subject, VoterSet};
 use crate::{Output, TrustedRoster};
 
 /// How many shares wait for the roster that verifies them.
@@ -97,6 +98,12 @@ impl Inquiry {
     pub fn set_nonce(&mut self, nonce: Nonce) {
         (self.shares, self.unverified_shares) = Default::default();
         self.nonce = Some(nonce);
+    }
+
+    /// Limits an `interval` that follows the delay of ordering, unless the answer depends on that. A voter answers a refresh
+    /// with its next share, and sends no [`crate::frame::Open`] that would correct the delay of an earlier, slow purchase.
+    pub fn limit_poll_interval(&self, interval: Duration) -> Duration {
+        if self.nonce.is_some() { interval.min(MAX_SHARE_INTERVAL) } else { interval }
     }
 
     pub fn has_shares(&self) -> bool {

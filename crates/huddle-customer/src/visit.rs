@@ -392,12 +392,13 @@ impl Visit {
         self.active_at = now;
         self.inquiries.values_mut().for_each(|inquiry| inquiry.due_at = inquiry.due_at.or(Some(now)));
         // The other voters store the result at about the same time.
-        let poll_at = now + RETRY_INTERVAL.max(self.presence.get_expected_wait() / SHARE_SPREAD_DIVISOR);
+        let spread = RETRY_INTERVAL.max(self.presence.get_expected_wait() / SHARE_SPREAD_DIVISOR);
         for subject in &subjects {
             let inquiry = self.inquiries.get_mut(subject).expect("the subject is a key of inquiries");
             let is_first = !inquiry.has_shares();
             inquiry.insert_share(share, is_verified);
             if is_first {
+                let poll_at = now + inquiry.limit_poll_interval(spread);
                 (inquiry.due_at, inquiry.unacknowledged_since, inquiry.attempt_count) = (Some(poll_at), None, 1);
                 inquiry.submitted_at.into_iter().for_each(|time| self.presence.record_wait(now - time));
             }
@@ -585,7 +586,7 @@ impl Visit {
                 self.limit_wait((wait / 3).max(inquiry.submitted_at.map_or(Duration::ZERO, |time| (now - time) / 2)))
             }
         };
-        let is_ordered = inquiry.has_shares();
+        let (base, is_ordered) = (inquiry.limit_poll_interval(base), inquiry.has_shares());
         let due_at = now + self.draw_retry_interval(now, base, attempt_count, is_ordered);
         let inquiry = self.inquiries.get_mut(&subject)?;
         (inquiry.due_at, inquiry.attempt_count) = ((!is_stopped).then_some(due_at), attempt_count);

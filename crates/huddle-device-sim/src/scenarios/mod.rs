@@ -1,6 +1,7 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
 mod kitties;
+mod refreshes;
 mod stalls;
 
 use std::time::Duration;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use huddle_customer::frame::{Echo, Nonce, Subject};
+use huddle_customer::frame::{Echo, MAX_SHARE_INTERVAL, Nonce, Subject};
 use huddle_ledger::Ledger;
 use huddle_types::{
     Destination, IndexHead, IndexMark, Instant, ResultShare, ResultSubject, SaleTerms, SealedResult, VoterKeys,
@@ -15,7 +15,6 @@ use super::Context;
 
 /// A share takes about 200 bytes of airtime and each result 17, so a busy voter collects results for this long per voter of its roster.
 const SHARE_INTERVAL_PER_VOTER: Duration = Duration::from_millis(40);
-const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 /// Keeps a share in one datagram.
 const MAX_SHARE_RESULTS: usize = 40;
 const MAX_QUESTION_COUNT: usize = 512;

@@ -21,7 +21,7 @@ use crate::error::Result;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How many sales are asked for their refunds at a time, newest first. As many purchases are asked for other devices' results.
 const REFUND_BATCH_COUNT: usize = 8;
-/// For how long clients wait for a refresh, and for how long its result counts as current.
+/// For how long clients wait for the next answer of a refresh, and for how long its result counts as current.
 pub(super) const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The search for refunds and for other devices' results that the device has not heard of.
@@ -57,7 +57,7 @@ pub(super) struct Exchange {
     /// Not committed yet.
     outputs: Vec<Output>,
     refresh: Option<Refresh>,
-    /// When the running refresh started, or the last one ended.
+    /// When the running refresh started or was last answered, or the last one ended.
     refreshed_at: Option<Instant>,
     /// Whether the key may have paid ids that the stall's index lacks. It holds only for the purchases that wait now.
     is_index_incomplete: Option<bool>,
@@ -180,7 +180,7 @@ impl Exchange {
         }
     }
 
-    /// Returns whether a refresh has started within [`REFRESH_TIMEOUT`] and is running, and whether one has ended within it.
+    /// Returns whether a refresh is running and has started or been answered within [`REFRESH_TIMEOUT`], and whether one has ended within it.
     pub fn get_refresh_state(&self, now: Instant) -> (bool, bool) {
         let is_recent = self.refreshed_at.is_some_and(|time| now - time < REFRESH_TIMEOUT);
         (is_recent && self.refresh.is_some(), is_recent && self.refresh.is_none())
@@ -333,11 +333,9 @@ impl Exchange {
             }
             statuses.extend((refresh.sales.is_empty() && foreign_drawn > 0).then_some((source, status)));
         }
-        if refresh.sources.is_empty() && refresh.sales.is_empty() && refresh.purchases.is_empty() {
-            self.refreshed_at = Some(now);
-        } else {
-            self.refresh = Some(refresh);
-        }
+        let is_running = !(refresh.sources.is_empty() && refresh.sales.is_empty() && refresh.purchases.is_empty());
+        // A client that timed out on a long refresh would start it again from its first question.
+        (self.refresh, self.refreshed_at) = (is_running.then_some(refresh), Some(now));
         statuses
     }
 
