@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use huddle_engine::{Phase, Request, SubmissionState, SubmissionView};
 use huddle_node::{Group, PurchaseOptions};
+use huddle_radio::RadioConfig;
 use huddle_types::{BearerTicket, BlockList, Hash, KeySeed, Medium, PublicKey};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 
 use super::{TIMEOUT, create_world};
-use crate::setup::{add_user, add_vendor_with_staff, get_currency};
+use crate::actions::membership::join_group_as;
+use crate::setup::{add_user, add_vendor_with_staff, create_world_with_radio, get_currency};
 use crate::world::{GroupIndex, UserId, World};
+use crate::{Rng, disk};
 
 const STALL: GroupIndex = 0;
 const TILL: UserId = 0;
@@ -150,6 +153,59 @@ fn printed_code_sells_nothing_once_the_standby_with_a_failover_stall_has_heard_o
     world.set_partition(&[TILL], Some(1));
     world.advance_time(Duration::from_secs(2));
     assert!(world.buy_with_new_ticket().is_withdrawn);
+}
+
+/// Bug 1426.
+#[test]
+fn staff_device_that_crashes_at_any_sync_of_its_join_opens_a_failover_stall() {
+    let mut joined_count = 0;
+    for crash_countdown in 1.. {
+        let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+        add_user(&mut world, Some(0));
+        let device = world.users[STANDBY].device;
+        world.scheduler.update_process(device, |process, _| process.crash_countdown = Some(crash_countdown));
+        if join_group_as(&mut world, STANDBY, STALL).is_some() {
+            break;
+        }
+        world.restart_device(STANDBY);
+        if world.count_groups(STANDBY) > 0 {
+            joined_count += 1;
+            world.expect_within_timeout(|world| world.get_phase(STANDBY) == Phase::Following);
+            world.stop_device(world.users[TILL].device);
+            assert_eq!(world.buy_with_new_ticket().state, SubmissionState::Applied, "crash at sync {crash_countdown}");
+        }
+    }
+    assert!(joined_count > 0, "no crash followed the installation of the store");
+}
+
+/// Bug 1771.
+#[test]
+fn joiner_that_is_moved_before_it_has_a_ledger_lists_the_till() {
+    // If the answer with a checkpoint is lost, the joiner orders the till's events from the genesis record on.
+    for seed in 0..32 {
+        let mut world =
+            create_world_with_radio(Rng::seed_from_u64(seed), RadioConfig { loss: 0.2, ..RadioConfig::default() });
+        add_vendor_with_staff(&mut world, |_| 1);
+        let (customer, bearer) = (add_user(&mut world, None), world.issue_ticket());
+        let code = world.groups[STALL].stall_code.clone().unwrap();
+        world.run_on_node(customer, |node| {
+            node.add_ticket(bearer)?;
+            node.join_group(&code, "")?;
+            node.retire_device()
+        });
+        let (old_device, device) = (world.users[customer].device, world.add_device(customer));
+        world.stop_device(old_device);
+        disk::copy_data_directory(&world.devices[old_device].directory, &world.devices[device].directory);
+        world.users[customer].device = device;
+        world.start_device(device, None);
+        world.expect_within_timeout(|world| world.get_phase(customer) == Phase::Following);
+        let members = world.run_on_group(customer, STALL, |group| group.read(|engine, _| Ok(engine.list_members())));
+        assert_eq!(
+            Vec::from_iter(members.iter().map(|member| member.key)),
+            [TILL, customer].map(|user| world.users[user].key),
+            "seed {seed}"
+        );
+    }
 }
 
 /// Bug 1476.
