@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use huddle_node::transport::{FrameHandler, TransportProperties};
+use huddle_node::transport::{Discovery, FrameHandler, TransportProperties};
 use huddle_node::{Environment, Job, Transport, Worker};
 use huddle_types::{GroupId, Instant, PeerId, TimestampMs, Transmit, Verifier};
 use parking_lot::Mutex;
@@ -101,6 +101,10 @@ impl Transport for SimulatedEnvironment {
             self.scheduler.lock_state().customer_frames.push((self.device_id, group_id, transmit.payload.clone()));
         }
         self.send_frame(group_id, transmit)
+    }
+
+    fn start_discovery(&self, discovery: Discovery<'_>) {
+        self.scheduler.lock_state().group_keys.insert(discovery.group_id, discovery.group_key);
     }
 
     fn receive_frames(&self, _: &mut FrameHandler) {

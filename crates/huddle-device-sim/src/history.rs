@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
-use huddle_types::PublicKey;
+use huddle_types::{PublicKey, TopUp};
 
 use crate::oracles::requests::SentRequests;
 use crate::world::{DeviceId, GroupIndex, UserId};
@@ -23,6 +23,8 @@ pub struct Submission {
     pub has_lost_store: bool,
     /// Whether its user has since changed to a device that lacks the latest data directory.
     pub has_lost_device: bool,
+    /// Whether its client sets [`huddle_node::PurchaseOptions::is_new_id`], as the wallet does, until it has another sender.
+    pub is_new_id: bool,
     /// Whether it was sent from another device too.
     pub has_other_sender: bool,
     /// Whether its first store has shown it as withdrawn in its first group, so that its client may say "nothing was paid".
@@ -92,6 +94,10 @@ pub struct History {
     pub groups_with_lost_copy: BTreeSet<GroupIndex>,
     /// The keys of the tickets that two users have added to their devices.
     pub cloned_tickets: BTreeSet<PublicKey>,
+    /// Each top-up that the operator has sold, with its payee and its stall.
+    pub top_ups: Vec<(UserId, GroupIndex, TopUp)>,
+    /// What is left of each user's top-ups at each stall that could tell its last device after the healing.
+    pub top_up_balances: BTreeMap<(UserId, GroupIndex), i64>,
     pub sent_requests: SentRequests,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }
@@ -103,6 +109,11 @@ impl History {
 
     pub fn iter_submissions_mut(&mut self, user: UserId) -> impl Iterator<Item = &mut Submission> {
         self.submissions.iter_mut().filter(move |submission| submission.user == user)
+    }
+
+    /// Iterates over the top-ups of `user`, with their stalls.
+    pub fn iter_top_ups(&self, user: UserId) -> impl Iterator<Item = (GroupIndex, &TopUp)> {
+        self.top_ups.iter().filter(move |(payee, ..)| *payee == user).map(|(_, group, top_up)| (*group, top_up))
     }
 
     /// Iterates over the shown entries of `group`, by position.

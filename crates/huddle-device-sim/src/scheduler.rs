@@ -1,13 +1,13 @@
 //! Virtual time: delivers frames, fires timers and runs commits for every device, in a deterministic order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_node::{Device, Frame, Job};
 use huddle_radio::{Delivery, Placement, Radio};
-use huddle_types::{GroupId, Instant, PeerId};
+use huddle_types::{GroupId, GroupKey, Instant, PeerId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::disk::save_crash_image;
@@ -48,6 +48,8 @@ pub struct State {
     pub processes: Vec<Option<Process>>,
     /// The datagrams that devices have sent as customers without a ledger, until the oracles read them.
     pub customer_frames: Vec<(DeviceId, GroupId, Vec<u8>)>,
+    /// The key of each group that a device has opened, with which the oracles decrypt those datagrams.
+    pub group_keys: BTreeMap<GroupId, GroupKey>,
     /// The device whose code is running.
     active_device: Option<DeviceId>,
 }
@@ -94,6 +96,7 @@ impl Scheduler {
             radio,
             processes: Vec::new(),
             customer_frames: Vec::new(),
+            group_keys: BTreeMap::new(),
             active_device: None,
         }))
     }

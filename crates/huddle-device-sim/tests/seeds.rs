@@ -26,6 +26,7 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.intent.leave",
     "checked.late_refund",
     "checked.left_phase",
+    "checked.payouts.several_batches",
     "checked.receipt.one_voter",
     "checked.receipt.several_voters",
     "checked.reissue.exact",
@@ -33,6 +34,7 @@ const REQUIRED_COUNTS: &[&str] = &[
     "checked.settlement.exact",
     "checked.settlement.exit_3",
     "checked.settlement.receipt_beyond_statement",
+    "checked.settlement.top_up",
     "checked.silence",
     "checked.tickets.exact",
     "checked.withdrawal",
@@ -47,6 +49,8 @@ const REQUIRED_COUNTS: &[&str] = &[
     "fault.wipe",
     "group.running",
     "notice.renewal_needs_all_voters",
+    "purchase.chosen_id",
+    "purchase.new_id",
     "repeat.paid.after_store_loss",
     "repeat.paid.at_other_stall",
     "repeat.paid.on_other_device",
@@ -68,10 +72,4 @@ fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
 #[test]
 fn equal_seeds_give_equal_traces() {
     (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
-}
-
-/// Seed 99102092 lost three redirects and the next two `Hello`s. The standby's unit tests check the repetitions.
-#[test]
-fn customer_is_served_in_time_although_the_first_redirects_are_lost() {
-    assert_eq!(run_seed(99_102_092).violations.get("failover"), None, "bug 1510");
 }

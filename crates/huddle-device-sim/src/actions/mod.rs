@@ -6,6 +6,7 @@ pub mod membership;
 pub mod payments;
 pub mod stalls;
 pub mod tickets;
+pub mod top_ups;
 
 use crate::{Step, WeightedStep};
 
@@ -21,6 +22,8 @@ pub const ACTIONS: &[WeightedStep] = &[
     (3, payments::revisit_stall),
     (2, tickets::add_ticket),
     (1, tickets::clone_ticket),
+    (3, top_ups::buy_top_up),
+    (2, top_ups::redeem_top_ups_again),
     (1, stalls::reprint_customer_code),
     (8, membership::join_group),
     (5, membership::leave_group),
@@ -42,6 +45,7 @@ pub const PLANS_AFTER_STORE_LOSS: &[&[Step]] = &[
     &[],
     &[payments::repeat_submission, payments::repeat_submission],
     &[payments::buy, payments::repeat_submission],
+    &[top_ups::redeem_top_ups_again, payments::buy],
     &[membership::join_group, payments::repeat_submission],
     &[membership::join_group, membership::leave_group],
     &[membership::join_group, membership::leave_group, membership::delete_group],
@@ -54,6 +58,7 @@ pub const PLANS_BEFORE_CRASH: &[&[Step]] = &[
     &[payments::buy, payments::repeat_submission],
     &[payments::pay, payments::repeat_submission],
     &[tickets::add_ticket],
+    &[top_ups::buy_top_up, top_ups::redeem_top_ups_again, payments::buy],
     &[tickets::add_ticket, payments::buy],
     &[membership::join_group],
     &[membership::delete_group],

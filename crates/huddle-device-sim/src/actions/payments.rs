@@ -142,6 +142,7 @@ pub fn send_submission_with_id(
         device,
         has_lost_store: false,
         has_lost_device: false,
+        is_new_id: world.rng.random_bool(0.5),
         has_other_sender: false,
         is_withdrawn: false,
         first_store_state: None,
@@ -154,10 +155,13 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
     let submission = &mut world.history.submissions[index];
     submission.answers.entry(group).or_default();
     submission.has_other_sender |= world.users[submission.user].device != submission.device;
+    let is_new_id = submission.is_new_id && !submission.has_other_sender;
     let Submission { user, id, request, .. } = submission.clone();
     let (device, group_id) = (world.users[user].device, world.groups[group].id);
     let (name, details) = match &request {
-        Request::Purchase { amount, timeout_s, .. } => ("buy", format!("{amount}, timeout {timeout_s:?}")),
+        Request::Purchase { amount, timeout_s, .. } => {
+            ("buy", format!("{amount}, timeout {timeout_s:?}, is_new_id {is_new_id}"))
+        }
         Request::Transfer { amount, .. } => ("pay", amount.to_string()),
         Request::Refund { position, amount, .. } => ("refund", format!("{amount:?} of position {position}")),
         request => ("submit", format!("{request:?}")),
@@ -170,12 +174,13 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
     let is_further_order = world.users[user].is_light && world.rng.random_bool(0.3);
     let result = world.call_node(device, name, arguments, |node| match (request, code) {
         (Request::Purchase { amount, reference, ticket, timeout_s, .. }, Some(code)) => {
-            let options = PurchaseOptions { ticket, timeout_s, is_new_id: false, is_further_order };
+            let options = PurchaseOptions { ticket, timeout_s, is_new_id, is_further_order };
             node.pay_code(&code, &format!("user{user}"), id, amount, reference, options)
         }
         (request, _) => node.get_group(group_id)?.submit(id, request),
     });
     if name == "buy" {
+        world.count(if is_new_id { "purchase.new_id" } else { "purchase.chosen_id" });
         // A purchase joins again, unless its id is known.
         world.history.intents.remove(&(user, group));
     }

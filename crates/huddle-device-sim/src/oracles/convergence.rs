@@ -7,6 +7,7 @@ use huddle_node::Group;
 use huddle_types::get_quorum;
 
 use super::last_copy::list_held_positions;
+use super::membership::is_account_open;
 use crate::observation::describe_status;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
@@ -127,6 +128,10 @@ fn find_problem(world: &World, device: DeviceId, group: GroupIndex, status: &Sta
             Some("has pending submissions")
         }
         Phase::Following | Phase::Asleep if status.is_customer => None,
+        // A voter that joins again behind its `Leave` keeps this phase until the epoch ends.
+        Phase::Voting if is_account_open(world, world.devices[device].owner, group) == Some(false) => {
+            Some("has a closed account")
+        }
         Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),
         Phase::Voting | Phase::Following if !status.is_current => Some("is not current"),
         // Only a fault may take the last copy of an entry, and never a deletion.

@@ -12,11 +12,12 @@ const ORACLE: &str = "membership";
 
 /// Returns whether the account of `user` is open in the longest log that a device holds. The shown entries cannot tell,
 /// because no device shows those after a gap (bug 973).
-fn is_account_open(world: &World, user: UserId, group: GroupIndex) -> Option<bool> {
+pub fn is_account_open(world: &World, user: UserId, group: GroupIndex) -> Option<bool> {
     let read_members =
         |group: &Group| group.read(|engine, _| Ok((engine.get_log_head().length, engine.list_members())));
     let states = world.users.iter().filter_map(|user| world.query_group(user.device, group, read_members));
-    let (_, members) = states.max_by_key(|(log_length, _)| *log_length)?;
+    // A joiner without a ledger lists no member, and its log is as long as that of a new group.
+    let (_, members) = states.filter(|(_, members)| !members.is_empty()).max_by_key(|(log_length, _)| *log_length)?;
     let is_open = |member: &MemberView| !matches!(member.state, MemberState::Left | MemberState::Expelled);
     Some(members.iter().any(|member| member.key == world.users[user].key && is_open(member)))
 }

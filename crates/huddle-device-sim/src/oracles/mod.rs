@@ -9,6 +9,7 @@ pub mod finality;
 pub mod last_copy;
 pub mod late_sales;
 mod membership;
+mod payouts;
 pub mod receipts;
 pub mod requests;
 mod settlement;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use huddle_engine::{SubmissionState, SubmissionView};
 use huddle_types::{SaleReceipt, SaleResult};
 
+use super::requests::check_sent_frames;
 use crate::world::{DeviceId, GroupIndex, World};
 
 const ORACLE: &str = "receipts";
@@ -32,7 +33,9 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view
     };
     let Some(receipt) = receipts.into_iter().find(is_own) else {
         // The result is that of another device's request. `executions` compares it with the stall's log.
-        if world.history.submissions.iter().any(|each| each.id == view.id && each.has_other_sender) {
+        check_sent_frames(world);
+        let senders = world.history.sent_requests.senders.get(&(group_id, view.id.to_string()));
+        if senders.is_some_and(|senders| !senders.contains(&device)) {
             return world.count("answer.without_own_request");
         }
         return world.report_violation(ORACLE, format_args!("device{device} has no receipt of {}", view.id));

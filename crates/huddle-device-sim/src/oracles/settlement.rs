@@ -11,14 +11,14 @@ use huddle_engine::SubmissionState;
 use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
 use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
-use huddle_types::SaleResult;
+use huddle_types::{PublicKey, SaleResult};
 use rand::RngExt;
 
-use super::accusations;
-use super::tickets::{sum_issued_value, sum_sales};
+use super::tickets::{sum_issued_value, sum_sales, sum_top_up_balances, sum_top_ups};
+use super::{accusations, payouts};
 use crate::actions::stalls::export_statement;
 use crate::history::{History, Submission};
-use crate::world::{GroupIndex, UserId, VendorId, World};
+use crate::world::{GroupIndex, UserId, World};
 
 const ORACLE: &str = "settlement";
 
@@ -82,6 +82,7 @@ pub fn check_settlements(world: &mut World) {
     let collections = Vec::from_iter(users.clone().map(|user| collect_files(world, user)));
     let mut saved = Collection::default();
     world.history.saved_statements.clone().iter().for_each(|file| saved.add_file(world, file));
+    let files = collections.iter().chain([&saved]).flat_map(|collection| collection.statements.clone()).collect();
     let selections = [
         Vec::from_iter(users.clone()),
         Vec::from_iter(users.clone().filter(|&user| world.users[user].vendor.is_some())),
@@ -93,9 +94,10 @@ pub fn check_settlements(world: &mut World) {
         world.trace(format_args!("settling the files of users {users:?}"));
         check_collection(world, collection);
     }
+    payouts::check_batches(world, files);
 }
 
-fn build_terms(world: &World) -> Terms {
+pub fn build_terms(world: &World) -> Terms {
     let tickets = world.users.iter().flat_map(|user| &user.tickets);
     Terms {
         issuer: Some(world.issuer.get_public_key()),
@@ -107,6 +109,7 @@ fn build_terms(world: &World) -> Terms {
         issued_tickets: BTreeMap::from_iter(tickets.map(|(bearer, _)| (bearer.ticket.key, bearer.ticket.clone())))
             .into_values()
             .collect(),
+        issued_top_ups: world.history.top_ups.iter().map(|(.., top_up)| top_up.clone()).collect(),
         ..Terms::default()
     }
 }
@@ -129,7 +132,7 @@ fn check_collection(world: &mut World, Collection { statements, receipts, mut kn
     if log_lengths.iter().any(|(&group, &length)| may_hold_unshown_payment(&world.history, group, length)) {
         return world.count("checked.settlement.unshown_entries");
     }
-    check_remainders(world, &statements, &known_stalls);
+    check_remainders(world, &settlement, &statements, &known_stalls);
     world.count(if is_complete { "checked.settlement.exact" } else { "checked.settlement.exit_3" });
     if is_complete {
         check_amounts(world, &settlement, &known_stalls);
@@ -138,9 +141,9 @@ fn check_collection(world: &mut World, Collection { statements, receipts, mut kn
     }
 }
 
-fn sum_payouts(world: &World, settlement: &Settlement, vendor: VendorId) -> i128 {
+pub fn sum_payouts(settlement: &Settlement, key: PublicKey) -> i128 {
     let payouts = settlement.currencies.iter().flat_map(|book| &book.payouts);
-    payouts.filter(|payout| payout.key == world.vendors[vendor].get_key()).map(|payout| payout.amount).sum()
+    payouts.filter(|payout| payout.key == key).map(|payout| payout.amount).sum()
 }
 
 /// A vendor gets at least what is left of the sales in `receipts` after all their refunds.
@@ -169,8 +172,10 @@ fn check_receipt_payouts(
     }
     for vendor in 0..world.vendors.len() {
         let own_sales = sales.iter().filter(|((group, _), _)| world.groups[*group].vendor == Some(vendor));
-        let (proven, paid) =
-            (own_sales.map(|(_, amount)| amount).sum::<i128>(), sum_payouts(world, settlement, vendor));
+        let (proven, paid) = (
+            own_sales.map(|(_, amount)| amount).sum::<i128>(),
+            sum_payouts(settlement, world.vendors[vendor].get_key()),
+        );
         if paid < proven {
             world.report_violation(
                 ORACLE,
@@ -220,16 +225,22 @@ fn check_honesty(world: &mut World, settlement: &Settlement) {
 }
 
 fn compute_true_remainder(world: &World, user: UserId, stalls: &BTreeSet<GroupIndex>) -> i128 {
-    sum_issued_value(world, user) - sum_sales(world, |group, customer| customer == user && stalls.contains(&group))
+    sum_issued_value(world, user) + sum_top_ups(world, user, |group| stalls.contains(&group))
+        - sum_sales(world, |group, customer| customer == user && stalls.contains(&group))
+}
+
+/// Returns what `user` gets back of its top-ups. One without a top-up must get nothing but its tickets' leftovers.
+fn sum_top_up_payouts(world: &World, settlement: &Settlement, user: UserId) -> i128 {
+    sum_payouts(settlement, world.users[user].key).min(sum_top_ups(world, user, |_| true))
 }
 
 fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<GroupIndex>) {
     let book = settlement.currencies.first().expect("tickets were issued");
     for vendor in 0..world.vendors.len() {
         let sales = sum_sales(world, |group, _| world.groups[group].vendor == Some(vendor) && stalls.contains(&group));
-        let paid = sum_payouts(world, settlement, vendor);
-        // One vendor's stalls are paid once for the offsets of a cloned ticket.
         let key = world.vendors[vendor].get_key();
+        let paid = sum_payouts(settlement, key);
+        // One vendor's stalls are paid once for the offsets of a cloned ticket.
         let disputed: i128 = book.payouts.iter().filter(|payout| payout.key == key).map(|payout| payout.disputed).sum();
         let is_own = |group: GroupIndex| world.groups[group].vendor == Some(vendor);
         let cheated_sales = sum_sales(world, |group, customer| is_own(group) && world.has_cloned_ticket(customer));
@@ -242,8 +253,17 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
     }
     for user in Vec::from_iter((0..world.users.len()).filter(|&user| !world.has_cloned_ticket(user))) {
         let is_own = |key| world.users[user].tickets.iter().any(|(bearer, _)| bearer.ticket.key == key);
-        let leftover: i128 =
-            book.tickets.iter().filter(|ticket| is_own(ticket.key)).map(|ticket| ticket.amounts.leftover).sum();
+        let leftovers = book.tickets.iter().filter(|ticket| is_own(ticket.key)).map(|ticket| ticket.amounts.leftover);
+        let top_up_payout = sum_top_up_payouts(world, settlement, user);
+        let leftover = leftovers.sum::<i128>() + top_up_payout;
+        if let Some(balance) = sum_top_up_balances(world, user, |group| stalls.contains(&group)) {
+            if balance != top_up_payout {
+                let message = format!("user{user} reads {balance} left of its top-ups, and gets {top_up_payout}");
+                world.report_violation(ORACLE, message);
+            } else if balance > 0 {
+                world.count("checked.settlement.top_up");
+            }
+        }
         let expected = compute_true_remainder(world, user, stalls);
         if leftover != expected {
             world.report_violation(
@@ -254,7 +274,12 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
     }
 }
 
-fn check_remainders(world: &mut World, statements: &[VerifiedStatement], stalls: &BTreeSet<GroupIndex>) {
+fn check_remainders(
+    world: &mut World,
+    settlement: &Settlement,
+    statements: &[VerifiedStatement],
+    stalls: &BTreeSet<GroupIndex>,
+) {
     let customers = Vec::from_iter(
         (0..world.users.len()).filter(|&user| !world.users[user].tickets.is_empty() && !world.has_cloned_ticket(user)),
     );
@@ -265,7 +290,7 @@ fn check_remainders(world: &mut World, statements: &[VerifiedStatement], stalls:
     });
     let Some(reissued) = leftovers.sum::<Option<i128>>() else { return world.count("checked.reissue.refused") };
     world.count("checked.reissue.exact");
-    let expected = compute_true_remainder(world, user, stalls);
+    let expected = compute_true_remainder(world, user, stalls) - sum_top_up_payouts(world, settlement, user);
     if reissued != expected {
         world
             .report_violation(ORACLE, format_args!("user{user} has {expected} left, and {reissued} would be reissued"));
