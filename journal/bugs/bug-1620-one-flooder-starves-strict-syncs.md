@@ -9,4 +9,5 @@
 - **Cause (inferred).** The scheduler divides the `Sync` class equally among its senders, and the flooder's requests make many voters senders.
 - **Possible fixes.** Mark a flooder by its share of the requests, whatever the airtime. Or charge the answers to one requester as one sender.
 - **Frequency.** Six pauses among 43 members with one such flooder converged on two seeds of two, with catch-ups of at most 8 s.
+  On a later build, four of five seeds of the scenario itself did not converge within 40 s.
 - **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.

@@ -48,9 +48,12 @@ struct GapSample {
     first_gap: Option<u64>,
 }
 
-/// The samples of seeds 1 and 4.
-static PEAK_LOAD_SAMPLES: [LazyLock<[GapSample; 2]>; 2] =
-    [LazyLock::new(|| sample_gaps_at_peak_load(1)), LazyLock::new(|| sample_gaps_at_peak_load(4))];
+/// The samples of seeds 1, 2 and 4.
+static PEAK_LOAD_SAMPLES: [LazyLock<[GapSample; 2]>; 3] = [
+    LazyLock::new(|| sample_gaps_at_peak_load(1)),
+    LazyLock::new(|| sample_gaps_at_peak_load(2)),
+    LazyLock::new(|| sample_gaps_at_peak_load(4)),
+];
 
 /// Returns samples after 90 s and 180 s of peak load, with a fifth of the members asleep.
 fn sample_gaps_at_peak_load(seed: u64) -> [GapSample; 2] {
@@ -78,14 +81,14 @@ fn assert_backfill_keeps_up(samples: &[GapSample; 2]) {
 
 #[test]
 fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
-    assert_backfill_keeps_up(&sample_gaps_at_peak_load(2));
+    assert_backfill_keeps_up(&PEAK_LOAD_SAMPLES[1]);
 }
 
 /// The gaps grow on about half of the seeds. The 30 members must still lack at most a tenth of the log on average.
 #[test]
 #[should_panic(expected = "bug 120: the missing entries grow")]
 fn backfill_keeps_up_at_peak_load_on_every_seed() {
-    let runs = [&*PEAK_LOAD_SAMPLES[1], &*PEAK_LOAD_SAMPLES[0]];
+    let runs = [&*PEAK_LOAD_SAMPLES[2], &*PEAK_LOAD_SAMPLES[0]];
     for [_, later] in runs {
         assert!(later.missing_count / 30 <= later.log_length / 10, "missing_count exceeds its bound: {later:?}");
     }

@@ -98,19 +98,15 @@ fn voters_whose_turns_queue_behind_probe_trains_are_not_suspended() {
     assert_eq!(find_false_suspension_seed(&format!("{FLOODED_GROUP_SETTINGS}\nduration_s = 10"), 4), None);
 }
 
-/// About 3% of the seeds suspend a voter, so the bound allows two suspensions in 20 runs.
+/// Bugs 478 and 1331.
 #[test]
-#[should_panic(expected = "bug 1331")]
 fn no_present_voter_of_forty_is_suspended_at_250_kbit_per_s() {
     let settings = "
         duration_s = 10
         group.members = 40
         radio.bitrate_bps = 250000
         load.transfers_per_s = 37";
-    let counts = Vec::from_iter((1..=20).map(|seed| simulate_scenario(settings, seed).findings.false_suspension_count));
-    let suspension_count: usize = counts.iter().sum();
-    assert!(suspension_count <= 2, "bug 478: false suspensions by seed: {counts:?}");
-    assert_eq!(suspension_count, 0, "bug 1331: false suspensions by seed: {counts:?}");
+    assert_eq!(find_false_suspension_seed(settings, 20), None);
 }
 
 #[test]
