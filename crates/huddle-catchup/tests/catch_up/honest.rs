@@ -55,6 +55,19 @@ fn member_that_is_close_gets_the_journal_and_causes_no_checkpoint() {
 }
 
 #[test]
+fn member_that_is_close_and_not_stalled_ends_its_sync_and_causes_no_checkpoint() {
+    for seed in 0..8 {
+        let mut network = Network::new(create_group(5), seed);
+        network.disconnect_node(RETURNER);
+        pay_accounts(&mut network.groups[0], 0, [1, 2]);
+        let snapshot_count = network.groups[0].snapshots.len();
+        network.start_catch_up(&[RETURNER]);
+        network.run_until(2, |network| matches!(network.nodes[RETURNER].results[..], [Output::Close { .. }]));
+        assert_eq!(network.groups[0].snapshots.len(), snapshot_count, "seed {seed}");
+    }
+}
+
+#[test]
 fn members_that_are_level_learn_so_and_fall_silent() {
     let mut network = Network::new(create_group(5), 0);
     network.start_catch_up(&[0, 1, 2, 3, 4]);
