@@ -8,6 +8,7 @@ use super::network::disconnect_temporarily;
 use super::process::restart_device;
 use crate::actions::PLANS_AFTER_STORE_LOSS;
 use crate::disk;
+use crate::oracles::requests::{SentRequests, list_held_requests};
 use crate::world::{DeviceId, UserId, World};
 
 pub fn save_backup(world: &mut World) -> Option<()> {
@@ -15,6 +16,8 @@ pub fn save_backup(world: &mut World) -> Option<()> {
     world.history.intents.range_mut((user, 0)..(user + 1, 0)).for_each(|(_, (_, is_in_backup))| *is_in_backup = true);
     world.trace(format_args!("{} saves a backup", world.format_device(device)));
     disk::save_backup(&world.devices[device].directory);
+    let requests = list_held_requests(world, device);
+    world.history.sent_requests.backup_requests.insert(device, requests);
     Some(())
 }
 
@@ -51,6 +54,8 @@ pub fn move_data_directory(world: &mut World) -> Option<()> {
     world.stop_device(old_device);
     let device = world.add_device(user);
     disk::copy_data_directory(&world.devices[old_device].directory, &world.devices[device].directory);
+    let requests = list_held_requests(world, old_device);
+    world.history.sent_requests.held_requests.insert(device, requests);
     start_after_store_loss(world, user, device, "move")
 }
 
@@ -63,6 +68,8 @@ pub fn replace_device(world: &mut World) -> Option<()> {
     let [old_directory, directory] = [old_device, device].map(|each| world.devices[each].directory.clone());
     if disk::has_backup(&old_directory) && world.rng.random_bool(0.5) {
         disk::restore_backup(&old_directory, &directory);
+        let SentRequests { held_requests, backup_requests, .. } = &mut world.history.sent_requests;
+        held_requests.insert(device, backup_requests[&old_device].clone());
         retain_backup_intents(world, user);
         return start_after_store_loss(world, user, device, "replace_from_backup");
     }

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use huddle_engine::{SubmissionState, SubmissionView};
 use huddle_types::{SaleReceipt, SaleResult};
 
-use super::requests::check_sent_frames;
+use super::requests::list_held_requests;
+use crate::history::Submission;
 use crate::world::{DeviceId, GroupIndex, World};
 
 const ORACLE: &str = "receipts";
@@ -33,9 +34,13 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view
     };
     let Some(receipt) = receipts.into_iter().find(is_own) else {
         // The result is that of another device's request. `executions` compares it with the stall's log.
-        check_sent_frames(world);
-        let senders = world.history.sent_requests.senders.get(&(group_id, view.id.to_string()));
-        if senders.is_some_and(|senders| !senders.contains(&device)) {
+        let request = (group_id, view.id.to_string());
+        let is_foreign = !list_held_requests(world, device).contains(&request)
+            && world.history.sent_requests.held_requests.values().any(|held| held.contains(&request));
+        // A backup from before the signing has the id on another device without a second call.
+        let has_changed_device =
+            |each: &Submission| each.id == view.id && (each.has_other_sender || each.has_lost_device);
+        if is_foreign && world.history.submissions.iter().any(has_changed_device) {
             return world.count("answer.without_own_request");
         }
         return world.report_violation(ORACLE, format_args!("device{device} has no receipt of {}", view.id));

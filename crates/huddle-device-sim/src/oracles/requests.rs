@@ -20,8 +20,10 @@ pub struct SentRequests {
     links: BTreeMap<GroupId, CustomerLink>,
     secrets: BTreeMap<GroupId, StallSecret>,
     by_purchase: BTreeMap<(DeviceId, PurchaseId), SaleId>,
-    /// The devices that have sent a request, by its stall and memo.
-    pub senders: BTreeMap<(GroupId, String), BTreeSet<DeviceId>>,
+    /// The stall and memo of each request that a device has sent, or has got with a copy of a data directory.
+    pub held_requests: BTreeMap<DeviceId, BTreeSet<(GroupId, String)>>,
+    /// The same, as of each device's backup.
+    pub backup_requests: BTreeMap<DeviceId, BTreeSet<(GroupId, String)>>,
     sale_ids: BTreeSet<SaleId>,
     ranges_by_source: BTreeMap<PaymentSource, Vec<(DeviceId, Range<u64>)>>,
     /// The number of frames that each device has sent as a customer.
@@ -41,6 +43,12 @@ pub fn check_sent_frames(world: &mut World) {
     }
 }
 
+/// Returns the [`SentRequests::held_requests`] of `device`, including those of its latest frames.
+pub fn list_held_requests(world: &mut World, device: DeviceId) -> BTreeSet<(GroupId, String)> {
+    check_sent_frames(world);
+    world.history.sent_requests.held_requests.get(&device).cloned().unwrap_or_default()
+}
+
 /// Returns the parts of the query that `datagram` completes, if it completes one.
 fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: &[u8]) -> Vec<Part> {
     let create_link = || CustomerLink::new(&group_id, 1400, 0).expect("the payload limit is valid");
@@ -57,7 +65,7 @@ fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: 
 
 fn check_terms(world: &mut World, device: DeviceId, group_id: &GroupId, terms: &SaleTerms) {
     let (sale_id, purchase_id) = (terms.compute_sale_id(group_id), terms.compute_purchase_id(group_id));
-    world.history.sent_requests.senders.entry((*group_id, terms.memo.to_string())).or_default().insert(device);
+    world.history.sent_requests.held_requests.entry(device).or_default().insert((*group_id, terms.memo.to_string()));
     match world.history.sent_requests.by_purchase.insert((device, purchase_id), sale_id) {
         Some(earlier) if earlier == sale_id => return world.count("request.resent"),
         Some(_) => world.report_violation(ORACLE, format_args!("device{device} has signed {} twice", terms.memo)),
