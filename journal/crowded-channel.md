@@ -58,8 +58,22 @@ Each group then had three to four servers, and the load stayed near 1.15 against
 | The chosen row, and the loss is averaged over 4 s | 6.0, 9.1 | 47, 58 | 38, 46 |
 | That, and turns leave the stream no extra airtime | 8.1, 9.8 | 76, 86, not converged | 72, 78 |
 
+## Result
+
+At `e80cadb9`, which also has other changes to quiet groups and catch-up:
+
+| Scenario | Seeds | Result |
+| --- | --- | --- |
+| The bug's test | 1 to 10 | Idle 20 to 40 s after the return |
+| `festival_channel` for 60 s | 1 | p99 0.89 s; arrivals 2.4 s |
+| `crowded_channel` | 1 to 3 | Converges. The p99 is 5.0, 5.7 and 4.7 s against a limit of 3, and that of arrivals 18, 24 and 18 s. |
+| `camp` for 90 s | 1 | p99 0.65 s; arrivals 1.6 s; no false suspension |
+| `arena` for 60 s | 1 to 3 | Arrivals' p99 2.3, 2.7 and 3.4 s |
+
 ## Costs and open points
 
+- **The later rules slow `crowded_channel`,** which has no collapse for them to prevent. On seeds 1 and 2, the p99 was 2.2 and 4.7 s without them, 5.4 and 4.8 s with other datagrams counted twice
+  and the earlier release, and 4.6 and 5.8 s with section 3 too. The arrivals' medians were 8.4 and 8.8, 9.6 and 9.4, and 10.3 and 12.2 s.
 - **`campsite` is slower.** It has no contention, so claiming too much cost nothing there. On seed 1 with 90 s of load and the changes to quiet groups, the p50 and p99 were 0.86 and 2.1 s with
   the old rules, and are 1.6 and 6.7 s at 34% airtime. Formation takes 93 s instead of 66. Factors of 2 and 1.5 gave 1.4 and 5.7 s. A quiet group probably fills only part of its share.
   Counting more only after collisions have been seen was not tried.
