@@ -73,4 +73,21 @@ These changes were measured only together. Most apply only to broadcast media, b
 In `failure_at_peak`, 20 voters waited 5.7 s for a state of which 3 s were [a stopped stream](bugs/bug-1750-stream-stops-after-a-surge.md). The first fix raised the server's limit while it had a
 stream, and gained nothing: one offer before the stream had already set the next grant 3 s ahead.
 
-Full runs before and after: `failure_at_peak` with seed 16180001 had arrivals of at most 7.1 and 4.4 s, and `queue` with seeds 1 and 2 of at most 9.2 and 3.5 s, then 5.1 and 3.1 s, on builds without some of the changes.
+## Results of those changes
+
+One simulated run per figure, in seconds, with seed 16180001 unless stated. The later build also has that day's changes for crowded channels.
+
+| Run | Before | After | Limit |
+| --- | --- | --- | --- |
+| `queue`, slowest arrival; also with seed 1 | 7.7; 9.2 | **4.1; 5.7** | 2.5 |
+| `peak`, slowest arrival; also 150 s with seed 2 | 3.4; 3.0 | **3.3**; 2.9 | 3 |
+| `peak`, payments' p99 in those runs | 0.92; 0.88 | **0.99**; 0.88 | 0.95 |
+| `failure_at_peak`, slowest arrival | 7.1 | **4.4** | 4 |
+| `failure_at_peak`, unaffected payments' p99 | 1.22 | **1.27** | 1.2 |
+| `mass_return`, backlog | 19 | **26** | 15 |
+| `mass_return`, slowest arrival | 17 | 30 | |
+
+`queue` with seed 3 had 3.1 s. `steady` (60 s), and on an earlier build with seed 1 `market`, `food_stalls` and `walk_up`, met their limits.
+
+**The losses in `mass_return` and in the payments of `peak` were not traced, and each rests on one seed.** The first suspect for both is the exemption of the `Sync` class during a surge.
+What is left of `queue`'s tail are arrivals that overlap, a server that leaves, and the chain from genesis, which a newcomer fetches only after its checkpoint.
