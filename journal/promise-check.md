@@ -57,6 +57,18 @@ Release build of 206cd8ce, on a shared machine at load averages of 45 to 115. **
 The cap was 150.00 up to seed 1775. None of those seeds reached it, so it is now 80.00. One scripted run restored a sole till, reopened the stall, and settled with
 `--lost-stall` and the receipts: the vendor and both tickets got the exact amounts.
 
+### After the last protocol changes
+
+A second model that wrote none of the product repeated the check on the release build of 0f882d9f, at load averages of about 150.
+**Each seed ran once and passed,** and all 75 mutations were detected.
+
+| Workload | Seeds | Faults | Submit calls | Final | Also exercised |
+| --- | --- | --- | --- | --- | --- |
+| Group of 7 | 1810 to 1813 | 34 | 33,444 | 17,759 transfers | 298 ids answered again after a disk loss; 1 clone expelled |
+| Kitty of 6 | 1814 | 15 | 5,650 | 1,231 entries | |
+| 4 staff, ledgers | 1815 | 12 | 1,346 | 470 transfers | |
+| 1, 2 and 4 staff | 1816 to 1818 | 47 | 2,836 | 1,121 sales, 371 refunds | 16 failover sales, 46 blocked |
+
 ## Mistakes of the check
 
 Each made a trial run fail, and was corrected before the runs above. No second model has reviewed these corrections.

@@ -14,3 +14,6 @@
 - **Tests.** `leaver_keeps_its_copy_after_every_keeper_has_lost_the_records`, `member_of_a_dissolved_group_keeps_its_copy_once_its_keeper_replies_without_it` and
   `confirmations_stay_valid_if_no_member_replies_to_a_recheck`. For the quota: `quota_discards_a_confirmed_copy_only_after_keepers_in_range_have_fetched_it_again`,
   and `quota_keeps_a_copy_that_every_keeper_has_lost_out_of_range`, which is expected to fail.
+
+Checked by the referee, a model: the argument holds. `delete_group` and `reclaim_space` both query first, and a keeper can also lose its store just after it has replied.
+Only a device that never discards avoids that, and it would end at `quota_exceeded`.

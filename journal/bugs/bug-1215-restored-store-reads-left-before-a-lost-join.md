@@ -11,3 +11,6 @@
 - **Test.** `member_reads_left_only_once_the_unordered_join_of_a_lost_store_cannot_apply`.
 
 The limit's test, `key_without_an_account_reads_join_rejected_only_if_no_join_of_a_lost_store_applies`, is expected to fail.
+
+Checked by the referee, a model: the code matches, but this is a cost of the design and not an impossibility. If each `Join` had a deadline in block time, the new store could report
+`join_rejected` once its ledger had passed the latest one. That changes the ledger and delays every refusal, and the present answer loses nothing. This fix was not built.

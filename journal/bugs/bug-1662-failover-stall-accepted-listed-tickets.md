@@ -9,3 +9,6 @@
   The operator pays those sales, up to each ticket's value. `reissue` is not affected: it needs a statement of each standby that shows the block.
 - **Tests.** `failover_stall_refuses_the_tickets_of_a_list_that_only_the_till_was_given` and `staff_send_each_part_of_a_list_once_without_loss`.
   `failover_stall_refuses_the_tickets_of_a_list_that_no_device_in_its_range_held` is expected to fail.
+
+Checked by the referee, a model: the argument holds for a standby that has heard no holder. One whose transfer was cut short has a different input, because it has heard the digest,
+so it could warn. It still cannot tell which tickets are listed, and refusing all of them would break failover.

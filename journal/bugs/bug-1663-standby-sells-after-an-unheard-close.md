@@ -19,3 +19,6 @@ Until then the till's status has `has_unconfirmed_copy`. The guide says to close
 
 **Tests.** `standby_that_was_paused_during_the_close_opens_no_stall_while_the_till_is_in_range` and `printed_code_sells_nothing_once_the_standby_with_a_failover_stall_has_heard_of_the_close`.
 `standby_that_was_paused_during_the_close_sells_nothing_once_the_till_has_gone` is expected to fail.
+
+Checked by the referee, a model: the argument holds. `select_failover_stall` opens nothing once the device knows of a close, and a new customer carries no evidence of one.
+A closing time in the vendor's identity would depend on a clock and miss an early close. `settle` misses the sale only in the cases of [bug 1810](bug-1810-named-staff-need-not-answer.md).

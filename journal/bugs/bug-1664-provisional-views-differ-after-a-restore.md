@@ -7,3 +7,6 @@
 - **Verdict.** It is no wrong answer. Neither view is shown as final, the payment that can be dropped was never final, and the restored store's own payment applies once in both orders.
   No holder can tell which entry will take the nonce, because that depends on who meets a quorum first.
 - **Test.** `pending_payment_of_a_lost_store_is_provisional_until_it_is_ordered_or_dropped`.
+
+Checked by the referee, a model: the verdict holds. The test asserts that both views are provisional, and that all final views agree in either order. A restored store that waited
+for the first payment would need an answer from every member, and an absent one would block it for good.

@@ -9,3 +9,6 @@
 - **Limit.** If the old group revives without the member who cancelled, its members have the same input as if there were no continuation. Their view is right for that group, and lacks the cancellation until that device is in range.
   It lacks it for good if they dissolve the group first. `debts` with both statements gives the sum.
 - **Tests.** `revived_kitty_gets_the_decline_or_withdrawal_from_its_continuation`. `kitty_that_revives_without_a_member_of_its_continuation_shows_no_declined_share_as_final` is expected to fail.
+
+Checked by the referee, a model: the argument holds only if no member of the continuation returns. Another member that returns holds the final cancellation, and
+`repeat_cancellations` submits only its own: [bug 1812](bug-1812-revived-kitty-misses-a-decline-that-a-member-holds.md).

@@ -361,3 +361,14 @@ fn standby_must_answer_because_it_may_have_a_failover_stall() {
         assert_eq!(settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final, has_left);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 1810")]
+fn standby_of_a_lost_stall_must_answer() {
+    let mut stall = open_stall(0);
+    stall.join_by_invite();
+    let till_file = export_statement(&mut stall, FOUNDER);
+    assert_eq!(till_file.list_standby_keys().len(), 1);
+    let terms = Terms { lost_groups: [*till_file.group()].into(), ..create_challenge_terms() };
+    assert!(!settle_files(&[&till_file], &terms).are_leftovers_final, "bug 1810");
+}
