@@ -62,6 +62,19 @@ otherwise its value waits for settlement. And a submission may wait for good for
 The design's seeded bug "a fingerprint that covers signatures" has no single line in the code. In its place a stall fails to recognize a purchase in another request.
 Each of the seven seeded bugs of the exchange was caught within 150 seeds.
 
+## New ids, top-ups and payouts
+
+Half of the purchases now set `is_new_id`. Customers without a ledger redeem top-ups, and each run pays its files in four batches.
+
+| Build | Seeds | Failed | Cause |
+| --- | --- | --- | --- |
+| In development | 104,000,000 to 104,009,999 | 5 | Bug 1771, and four errors of the simulation |
+| e889bf9a | 104,020,000 to 104,028,999 | 2 | Bugs 1772 and 1773 |
+
+The errors were a healing that ended between a leave and its rejoin, a top-up balance that had to be current at three stalls at once, and twice a joiner without a ledger that counted
+as the longest log. The first check of top-ups missed its seeded bug, because it was exact only for a user that never changed devices. The balance is now compared with the settlement,
+which catches that bug in 1 of 500 seeds. The seeded bug of payouts fails 51 of 150.
+
 ## Wrong guesses
 
 - **Random steps suffice.** Two seeded bugs escaped 300 seeds, because an id was seldom repeated right after a wipe. A store loss and an armed crash now choose a short plan for the same user.
@@ -72,4 +85,4 @@ Each of the seven seeded bugs of the exchange was caught within 150 seeds.
 
 ## Not covered
 
-Full disks, lost unsynced writes, dishonest users other than the holders of a cloned ticket, top-ups, blocked or replaced tickets, splits and payment requests, groups of older versions, and more than four voters.
+Full disks, lost unsynced writes, dishonest users other than the holders of a cloned ticket, top-ups of members with a ledger, final payouts, blocked or replaced tickets, splits and payment requests, groups of older versions, and more than four voters.

@@ -73,3 +73,19 @@ fn seeds_reach_the_hard_cases_and_violate_no_oracle() {
 fn equal_seeds_give_equal_traces() {
     (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
 }
+
+/// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
+#[test]
+#[should_panic(expected = "bug 1772")]
+fn id_that_an_imported_key_has_paid_is_not_paid_again_after_a_redirect_of_the_first_device() {
+    let violations = run_seed(104_027_726).violations;
+    assert!(violations.get("executions").is_none_or(|message| !message.contains("applied at each")), "bug 1772");
+}
+
+/// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
+#[test]
+#[should_panic(expected = "bug 1773")]
+fn request_that_is_signed_during_the_dissolution_gets_a_result_from_three_of_four_voters() {
+    let violations = run_seed(104_028_344).violations;
+    assert!(violations.get("convergence").is_none_or(|message| !message.contains("after the dissolution")), "bug 1773");
+}
