@@ -69,6 +69,10 @@ A second model that wrote none of the product repeated the check on the release 
 | 4 staff, ledgers | 1815 | 12 | 1,346 | 470 transfers | |
 | 1, 2 and 4 staff | 1816 to 1818 | 47 | 2,836 | 1,121 sales, 371 refunds | 16 failover sales, 46 blocked |
 
+Of the 175 reproduction scripts of earlier bugs, 134 pass on that build, 10 report a bug and 31 do not set up. Those 41 also fail on 206cd8ce. Three need examples that were not built,
+and the others are [outdated](review-of-version-5-tests.md#reproduction-scripts) or show [documented limits](review-of-customer-tests.md#reproduction-scripts). Only `restored_till_locks_ticket_value` fails differently:
+since [bug 1476](bugs/bug-1476-restored-till-does-not-redirect.md) was fixed, the old code pays the reopened stall, and the script expects a lapse.
+
 ## Mistakes of the check
 
 Each made a trial run fail, and was corrected before the runs above. No second model has reviewed these corrections.
