@@ -5,6 +5,7 @@ use huddle_node::Group;
 use huddle_types::Medium;
 
 use super::{TIMEOUT, create_world};
+use crate::actions::membership::join_group_as;
 use crate::observation::register_group;
 use crate::setup::{add_kitty, add_user};
 use crate::world::{GroupIndex, UserId, World};
@@ -38,8 +39,8 @@ impl World {
     }
 }
 
-/// Ann pays 400 for four. Then `user` continues the kitty out of the others' range, and cancels the expense there.
-fn cancel_in_continuation(user: UserId) -> World {
+/// Ann pays 400 for four. Then `user` continues the kitty out of the others' range.
+fn continue_after_split(user: UserId) -> (World, GroupIndex) {
     let mut world = form_kitty(4);
     let participants = world.users.iter().map(|each| Participant { account: each.key, weight: 1 }).collect();
     let request = Request::Split { total: 400, participants, reference: String::new() };
@@ -49,12 +50,22 @@ fn cancel_in_continuation(user: UserId) -> World {
     let status =
         world.run_on_node(user, |node| node.continue_group(&node.get_group(world.groups[KITTY].id)?)?.get_status());
     let continuation = register_group(&mut world, &status);
+    (world, continuation)
+}
+
+/// `user` cancels the expense in a continuation of which it is the only member.
+fn cancel_in_continuation(user: UserId) -> World {
+    let (mut world, continuation) = continue_after_split(user);
+    cancel_expense(&mut world, user, continuation);
+    world
+}
+
+fn cancel_expense(world: &mut World, user: UserId, continuation: GroupIndex) {
     let request = world.read_debts(user, continuation).expenses[0].cancel_request.clone().unwrap();
     world.submit_request(user, continuation, "cancel", request);
     assert_eq!(world.wait_for_submission(user, continuation, "cancel").state, SubmissionState::Applied);
     world.advance_time(TIMEOUT);
     assert_eq!(world.read_debts(user, continuation).provisional_entries, []);
-    world
 }
 
 /// Bug 1665.
@@ -76,6 +87,24 @@ fn kitty_that_revives_without_a_member_of_its_continuation_shows_no_declined_sha
     world.set_partition(&[ANN, CLEO, DEV], None);
     world.advance_time(TIMEOUT);
     assert_ne!(world.read_net(CLEO, ANN), (300, false), "bug 1665");
+}
+
+#[test]
+#[should_panic(expected = "bug 1812")]
+fn kitty_that_revives_with_a_member_who_holds_a_decline_shows_no_declined_share_as_final() {
+    let (mut world, continuation) = continue_after_split(ANN);
+    world.set_partition(&[ANN, BEN], Some(0));
+    join_group_as(&mut world, BEN, continuation).unwrap();
+    world.advance_time(TIMEOUT);
+    cancel_expense(&mut world, BEN, continuation);
+    assert_eq!(world.read_net(ANN, ANN).0, 200);
+    world.set_partition(&[ANN, CLEO, DEV], None);
+    world.advance_time(TIMEOUT);
+    let request = Request::Transfer { payee: world.users[DEV].key, amount: 1, reference: String::new() };
+    world.submit_request(CLEO, KITTY, "revived", request);
+    assert_eq!(world.wait_for_submission(CLEO, KITTY, "revived").state, SubmissionState::Applied);
+    world.advance_time(TIMEOUT);
+    assert_ne!(world.read_net(CLEO, ANN), (300, false), "bug 1812");
 }
 
 /// Ben holds a pending payment of Ann's store, which is then restored and makes another. The first is ordered only if Ben
