@@ -5,8 +5,6 @@
 - **Symptom.** It blocked the sold tickets too, and no stall can undo a block. `gate report` listed them as unsold with exit status 0. Only `gate sell` refused the pair,
   and it sold the last ticket again if the journal lacked just that sale.
 - **Fix.** The batch marks each sale, and all three commands refuse a journal that lacks one.
-- **What remains.** A copy of the batch from before the sales has no marks, so with an old or empty journal it still blocks sold tickets. Those two files are the same whether or not the gate has sold since. The guide says to use the cashier's own two files.
-- **Test.** `journal_that_lacks_the_latest_sale_blocks_and_reports_nothing`. For the rest, `batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket` is expected to fail.
-
-Checked by the referee, a model: refuted. The two files are the same in both cases, but the command can refuse both until the gate has closed its batch,
-as `settle` requires a challenge: [bug 1811](bug-1811-open-batch-is-blocked-as-unsold.md).
+- **Wrong guess.** A copy of the batch from before the sales has no marks, and was first held to be undetectable. The referee, a model, refuted that: the command can refuse every batch
+  that its gate has not closed, and now does ([bug 1811](bug-1811-open-batch-is-blocked-as-unsold.md)).
+- **Tests.** `journal_that_lacks_the_latest_sale_blocks_and_reports_nothing` and `batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket`.

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::context::Context;
 use super::files::{read_file, read_sheet, write_file};
-use super::gate::mark_unsold_tickets_blocked;
+use super::gate::read_unsold_keys;
 use super::lost_ticket::parse_ticket_key;
 use super::output::build_error;
 use super::settle::decisions::{Decisions, DecisionsOption};
@@ -42,8 +42,8 @@ pub struct BlockListCommand {
     /// Also block each ticket of this CSV file, whose column "ticket_key" has its key or its text
     #[arg(long = "add", value_name = "FILE")]
     added_file: Option<PathBuf>,
-    /// Also block the tickets of this gate batch that --journal does not list as sold, and mark them in it. Pass the
-    /// cashier's own file: only that shows whether the journal is the latest, and stops the gate from selling them
+    /// Also block the tickets of this gate batch that --journal does not list as sold. The gate must have run
+    /// `huddle gate close` on it
     #[arg(long = "add-unsold", value_name = "FILE", requires = "journal_file")]
     batch_file: Option<PathBuf>,
     /// The journal of --add-unsold
@@ -64,7 +64,7 @@ impl BlockListCommand {
             bulk_blocks = read_sheet(path, "ticket_key", |sheet| sheet.parse_column("ticket_key", parse_ticket_key))?;
         }
         if let Some((batch_file, journal_file)) = self.batch_file.as_ref().zip(self.journal_file.as_ref()) {
-            bulk_blocks.extend(mark_unsold_tickets_blocked(batch_file, journal_file)?);
+            bulk_blocks.extend(read_unsold_keys(batch_file, journal_file)?);
         }
         let file = self.decisions.select_file(&self.key_file);
         let decisions = (file.merge_decisions(Decisions { bulk_blocks, ..Decisions::default() }))

@@ -2,7 +2,7 @@
 //!
 //! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row and its mark in the batch are durable
 //! before the ticket's secret is shown. So a journal that lacks a marked ticket is refused. The batch keeps the secrets of only the unsold tickets and of the latest sale.
-//! A ticket's `blocked` mark in the batch is durable before its block is signed, and no sale takes such a ticket.
+//! A ticket is blocked as unsold only if it has the `closed` mark, and no sale takes such a ticket. So every copy of a closed batch marks all sales.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -106,8 +106,8 @@ impl BatchCommand {
 enum TicketState {
     Unsold,
     Sold,
-    /// It was unsold when `huddle issuer block-list --add-unsold` read the batch.
-    Blocked,
+    /// It was unsold when `huddle gate close` ended the batch's sales.
+    Closed,
 }
 
 #[derive(Clone)]
@@ -145,7 +145,7 @@ struct Drawer {
     /// The `sale_id` of each sold ticket.
     sales: BTreeMap<PublicKey, String>,
     /// The unsold tickets that must not be sold.
-    blocked_keys: BTreeSet<PublicKey>,
+    closed_keys: BTreeSet<PublicKey>,
     /// The journal's header and rows, which a sale keeps.
     journal_rows: Vec<Vec<String>>,
 }
@@ -162,7 +162,7 @@ pub struct GateFiles {
 
 impl Drawer {
     fn read(batch_file: &Path, journal_file: &Path) -> Result<Self> {
-        let [mut keys, mut marked_keys, mut blocked_keys] = [(); 3].map(|()| BTreeSet::new());
+        let [mut keys, mut marked_keys, mut closed_keys] = [(); 3].map(|()| BTreeSet::new());
         let entries = read_sheet(batch_file, "ticket", |sheet| {
             let parse_ticket =
                 |text: &str| ListedTicket::parse_any_form(text).map(|listed| (listed.ticket, text.to_owned()));
@@ -171,13 +171,13 @@ impl Drawer {
             let parse_state = |text: &str| match text.to_lowercase().as_str() {
                 "sold" => Ok(TicketState::Sold),
                 "unsold" => Ok(TicketState::Unsold),
-                "blocked" => Ok(TicketState::Blocked),
-                _ => Err("expected sold, unsold or blocked"),
+                "closed" => Ok(TicketState::Closed),
+                _ => Err("expected sold, unsold or closed"),
             };
             let states = sheet.parse_column(STATE_COLUMN, parse_state)?;
             for ((row, (ticket, _)), state) in sheet.rows.iter().zip(&tickets).zip(states) {
                 marked_keys.extend((state == TicketState::Sold).then_some(ticket.key));
-                blocked_keys.extend((state == TicketState::Blocked).then_some(ticket.key));
+                closed_keys.extend((state == TicketState::Closed).then_some(ticket.key));
                 ensure!(keys.insert(ticket.key), row.build_error("an earlier row has the same ticket"));
                 ensure!(
                     ticket.currency == tickets[0].0.currency,
@@ -191,7 +191,7 @@ impl Drawer {
                 .collect())
         })?;
         let journal_rows = vec![JOURNAL_HEADER.map(str::to_owned).into()];
-        let mut drawer = Self { entries, sales: BTreeMap::new(), blocked_keys, journal_rows };
+        let mut drawer = Self { entries, sales: BTreeMap::new(), closed_keys, journal_rows };
         if !is_empty_journal(journal_file) {
             drawer.read_journal(journal_file, &keys)?;
         }
@@ -240,7 +240,7 @@ impl Drawer {
             key if Some(key) == latest_key => entry.format_row(TicketState::Sold),
             key if self.sales.contains_key(key) && latest_key.is_none() => entry.format_row(TicketState::Sold),
             key if self.sales.contains_key(key) => entry.redact().format_row(TicketState::Sold),
-            key if self.blocked_keys.contains(key) => entry.format_row(TicketState::Blocked),
+            key if self.closed_keys.contains(key) => entry.format_row(TicketState::Closed),
             _ => entry.format_row(TicketState::Unsold),
         };
         encode_sheet(&BATCH_HEADER, self.entries.iter().map(format_row))
@@ -266,13 +266,15 @@ fn lock_drawer(journal_file: &Path) -> Result<DirectoryLock> {
         .with_context(|| format!("cannot lock the directory of {}", journal_file.display()))
 }
 
-/// Marks the tickets in `batch_file` that `journal_file` does not list as blocked, and returns their keys.
-pub fn mark_unsold_tickets_blocked(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
-    let _lock = lock_drawer(journal_file)?;
-    let mut drawer = Drawer::read(batch_file, journal_file)?;
+/// Returns the keys of the tickets in `batch_file` that `journal_file` does not list. Fails if the gate can still sell one.
+pub fn read_unsold_keys(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
+    let drawer = Drawer::read(batch_file, journal_file)?;
     let keys = Vec::from_iter(drawer.iter_unsold().map(|entry| entry.ticket.key));
-    drawer.blocked_keys.extend(&keys);
-    write_file(batch_file, drawer.encode_batch(None))?;
+    let message = format!(
+        "{} is not closed, so it may lack sales; run `huddle gate close` at the gate, and pass the gate's two files",
+        batch_file.display()
+    );
+    ensure!(keys.iter().all(|key| drawer.closed_keys.contains(key)), build_error("invalid_argument", message));
     Ok(keys)
 }
 
@@ -302,6 +304,16 @@ pub enum GateCommand {
         #[arg(long = "drawer", value_name = "AMOUNT")]
         counted_amount: Option<String>,
     },
+    /// End the batch's sales permanently, as `huddle issuer block-list --add-unsold` requires
+    #[command(after_help = "Example:\n  huddle gate close --batch ann.csv --journal ann-journal.csv --drawer 1240\n\n\
+        Run it on the files that the gate sells from: closing a copy does not stop the gate.")]
+    Close {
+        #[command(flatten)]
+        files: GateFiles,
+        /// The counted takings; the batch stays open if they differ from the sales, as they do for old copies
+        #[arg(long = "drawer", value_name = "AMOUNT")]
+        counted_amount: String,
+    },
 }
 
 impl GateCommand {
@@ -316,8 +328,31 @@ impl GateCommand {
                 context.output.print_value(&view, image + &text)
             }
             Self::Report { files, counted_amount } => report_drawer(context, &files, counted_amount.as_deref()),
+            Self::Close { files, counted_amount } => close_batch(context, &files, &counted_amount),
         }
     }
+}
+
+/// Marks each unsold ticket as closed, if `counted_amount` equals the sum of the sales.
+fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str) -> Result<()> {
+    let _lock = lock_drawer(&files.journal_file)?;
+    let mut drawer = Drawer::read(&files.batch_file, &files.journal_file)?;
+    let currency = drawer.get_currency().clone();
+    let counted = i128::from(parse_amount(&currency, counted_amount)?);
+    let sold_entries = drawer.entries.iter().filter(|entry| drawer.sales.contains_key(&entry.ticket.key));
+    let sold: i128 = sold_entries.map(|entry| i128::from(entry.ticket.value)).sum();
+    let [counted_text, sold_text] = [counted, sold].map(|amount| currency.format_money(amount));
+    let message = format!(
+        "--drawer is {counted_text}, but --journal has sales of {sold_text}, so the files may be old copies; \
+         only if the gate sells from these files and the cash is wrong, pass the sum of the sales"
+    );
+    ensure!(counted == sold, build_error("invalid_argument", message));
+    drawer.closed_keys = drawer.iter_unsold().map(|entry| entry.ticket.key).collect();
+    write_file(&files.batch_file, drawer.encode_batch(None))?;
+    let unsold_count = drawer.closed_keys.len();
+    let text =
+        format!("Closed {} with sales of {sold_text}. Unsold tickets: {unsold_count}.", files.batch_file.display());
+    context.output.print_value(&json!({ "sold": sold, "unsold_count": unsold_count }), text)
 }
 
 /// Returns the sold ticket, and whether the journal lacked the sale `id`.
@@ -345,10 +380,10 @@ fn sell_ticket(
         return Ok((entry.clone(), false));
     }
     let iter_candidates = || drawer.iter_unsold().filter(|entry| entry.ticket.value == value);
-    let Some(entry) = iter_candidates().find(|entry| !drawer.blocked_keys.contains(&entry.ticket.key)) else {
+    let Some(entry) = iter_candidates().find(|entry| !drawer.closed_keys.contains(&entry.ticket.key)) else {
         let money = drawer.get_currency().format_money(value);
         let message = match iter_candidates().next() {
-            Some(_) => format!("the operator has blocked the batch's unsold tickets of {money}; ask for a new batch"),
+            Some(_) => "the batch is closed; ask for a new batch".to_owned(),
             None => format!("the batch has no unsold ticket of {money}; see `huddle gate report`"),
         };
         return Err(build_error("sold_out", message));

@@ -141,25 +141,49 @@ async fn gate_sells_no_ticket_that_was_blocked_as_unsold() {
     let sell_ticket = async |options: &str| operator.run_command(format!("gate sell 20 {options} {FILES}")).await;
     let sale = sell_ticket("--id first").await.expect_json(0);
     for _ in 0..2 {
+        operator.run_command(format!("gate close {FILES} --drawer 20")).await.expect_json(0);
         assert_eq!(operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await.expect_json(0)["block_count"], 2);
         assert_eq!(sell_ticket("--id first").await.expect_json(0)["ticket"], sale["ticket"]);
-        assert!(get_error_message(sell_ticket("").await, "sold_out").contains("has blocked"));
+        assert!(get_error_message(sell_ticket("").await, "sold_out").contains("is closed"));
     }
     let report = operator.run_command(format!("gate report {FILES} --drawer 20")).await.expect_json(0);
     assert_eq!([&report["sold"], &report["unsold"]], [2000, 4000]);
 }
 
+/// Bugs 1471 and 1811.
 #[tokio::test]
-#[should_panic(expected = "bug 1471")]
 async fn batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket() {
     let operator = Operator::create().await;
     issue_batch(&operator, "3x20").await;
-    let [old_batch, old_journal] =
-        ["ann.csv", "journal.csv"].map(|name| std::fs::read(operator.get_path(name)).unwrap());
-    let sale = operator.run_command(format!("gate sell 20 {FILES}")).await.expect_json(0);
-    operator.write_file("copy.csv", old_batch);
-    operator.write_file("journal.csv", old_journal);
-    operator.run_command(format!("{BLOCK_UNSOLD} copy.csv")).await.expect_json(0);
-    let decisions = operator.read_csv("huddle-decisions.csv");
-    assert!(decisions.iter().all(|row| sale["ticket_key"] != row["id"]), "bug 1471: a sold ticket is blocked");
+    let read_files = || ["ann.csv", "journal.csv"].map(|name| std::fs::read(operator.get_path(name)).unwrap());
+    let restore_files = |[batch, journal]: &[Vec<u8>; 2]| {
+        operator.write_file("ann.csv", batch);
+        operator.write_file("journal.csv", journal);
+    };
+    let (mut old_copies, mut sold_keys) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        old_copies.push(read_files());
+        sold_keys.push(operator.run_command(format!("gate sell 20 {FILES}")).await.expect_json(0)["ticket_key"].take());
+    }
+    let latest_files = read_files();
+    for old_copy in &old_copies {
+        restore_files(old_copy);
+        let output = operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await;
+        assert!(get_error_message(output, "invalid_argument").contains("huddle gate close"));
+        let output = operator.run_command(format!("gate close {FILES} --drawer 40")).await;
+        assert!(get_error_message(output, "invalid_argument").contains("old copies"));
+        assert_eq!(&read_files(), old_copy);
+    }
+    restore_files(&latest_files);
+    operator.run_command(format!("gate close {FILES} --drawer 40")).await.expect_json(0);
+    let closed_files = read_files();
+    restore_files(&[closed_files[0].clone(), old_copies[1][1].clone()]);
+    get_error_message(operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await, "invalid_journal");
+    assert!(!operator.get_path("huddle-decisions.csv").exists() && !operator.get_path("blocks.bin").exists());
+
+    restore_files(&closed_files);
+    operator.run_text("issuer redact --tickets ann.csv --output copy.csv").await;
+    assert_eq!(operator.run_command(format!("{BLOCK_UNSOLD} copy.csv")).await.expect_json(0)["block_count"], 1);
+    assert!(operator.read_csv("huddle-decisions.csv").iter().all(|row| sold_keys.iter().all(|key| *key != row["id"])));
+    get_error_message(operator.run_command(format!("gate sell 20 {FILES}")).await, "sold_out");
 }

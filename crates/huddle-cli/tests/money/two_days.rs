@@ -90,7 +90,7 @@ async fn two_days_with_a_lost_phone_a_cloned_ticket_and_a_dead_till_reconcile() 
     for row in [&overdrawn[0], &tickets[1]] {
         operator.run_text(format!("issuer block {} --key issuer.key", row["ticket_key"])).await;
     }
-    operator.run_text(format!("gate report {gate_files} --drawer 20")).await;
+    operator.run_text(format!("gate close {gate_files} --drawer 20")).await;
     let unsold_ticket = operator.read_csv("ann.csv").remove(2).remove("ticket").unwrap();
     operator
         .run_text(
