@@ -74,12 +74,11 @@ fn equal_seeds_give_equal_traces() {
     (0..8).into_par_iter().for_each(|seed| assert!(run_seed(seed) == run_seed(seed), "seed {seed} does not replay"));
 }
 
-/// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
+/// Bug 1772. A change to the protocol or to the simulation redraws this seed, so huddle-node has a directed test too.
 #[test]
-#[should_panic(expected = "bug 1772")]
 fn id_that_an_imported_key_has_paid_is_not_paid_again_after_a_redirect_of_the_first_device() {
     let violations = run_seed(104_027_726).violations;
-    assert!(violations.get("executions").is_none_or(|message| !message.contains("applied at each")), "bug 1772");
+    assert!(violations.is_empty(), "{violations:?}");
 }
 
 /// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.

@@ -205,7 +205,7 @@ private suspend fun testFailover(network: Network, program: String) {
     val code = stall.createStallCode()
     customer.addTicket(runProgram(program, "issuer", "ticket", "50", "--key", keyFile))
     tillNode.stopNode()
-    val visit = customer.payStall(code, "", "order-1", 450u, "")
+    val visit = customer.payStall(code, "", "order-1", 450u, "", isNewId = true)
     visit.waitUntilApplied("order-1")
     val failover = staffNode.findServingStall(staff)
     assertEquals(failover.getId(), visit.getSubmission("order-1").failoverGroupId)

@@ -82,7 +82,7 @@ impl Order {
         }
         let memo = reference.parse().map_err(|error| build_argument_error("reference", error))?;
         let name = Name::parse_typed(name).map_err(|error| build_argument_error("name", error))?;
-        Ok(Self { request, amount, memo, name, ticket, timeout_s, is_independent, may_be_foreign: false })
+        Ok(Self { request, amount, memo, name, ticket, timeout_s, is_independent, may_be_foreign: true })
     }
 }
 
@@ -242,15 +242,16 @@ impl Customer {
     ) -> Result<Option<Instant>> {
         let group_id = code.genesis.compute_group_id();
         let stored = context.store.lock_tables().customer.get_purchases(group_id).by_id.get(id).cloned();
+        let needs_foreign_result = order.may_be_foreign && context.store.lock_tables().is_key_imported();
         let record = if VisitReader::check_repetition(context, group_id, id, &order.request)? {
-            match stored.filter(|record| order.may_be_foreign && record.depends_on_other_device()) {
+            match stored.filter(|record| needs_foreign_result && record.depends_on_other_device()) {
                 None => return Ok(None),
                 record => record,
             }
         } else {
             match check_funds(context, code, group_id, order, false) {
                 Ok(true) => return Ok(None),
-                _ if order.may_be_foreign => {
+                _ if needs_foreign_result => {
                     Some(PurchaseRecord::new(id.clone(), 0, order.clone(), context.read_wall_clock()))
                 }
                 Ok(false) => None,

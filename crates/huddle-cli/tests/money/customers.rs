@@ -122,20 +122,21 @@ async fn printed_code_keeps_selling_while_one_of_three_staff_devices_runs() {
     for staff in [&sam, &uma] {
         staff.run_line(format!("join {} --name {}", market.till.run_text(&["invite"]).await.trim(), staff.name)).await;
     }
-    let buy = async |market: &Market, id: &str| market.ada.run_line(format!("buy {} 2 --id {id}", market.code)).await;
+    let buy = async |market: &Market| market.ada.run_line(format!("buy {} 2", market.code)).await;
     let wait_for_stalls = async |phone: &Phone, count: usize| {
         let is_following = |status: &Value| status["is_current"] == true && status["missing_entry_count"] == 0;
         let count_stalls =
             |list: Value| list["groups"].as_array().unwrap().iter().filter(|each| is_following(each)).count();
         wait_until(async || count_stalls(phone.run_line("groups").await) >= count).await;
     };
-    assert_eq!(buy(&market, "first").await["failover_group_id"], Value::Null);
+    assert_eq!(buy(&market).await["failover_group_id"], Value::Null);
     market.till.process.kill().await.unwrap();
     // A customer signs for a till that it has just heard.
     tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
-    let second = buy(&market, "second").await;
+    let second = buy(&market).await;
     assert!(second["failover_group_id"].is_string(), "{second}");
-    assert_eq!(buy(&market, "second").await, second);
+    let repetition = format!("buy {} 2 --id {}", market.code, second["id"].as_str().unwrap());
+    assert_eq!(market.ada.run_line(repetition).await, second);
     let price_code = uma.run_line("stall price 3").await["code"].take();
     market.ada.run_line(format!("buy {} 3", price_code.as_str().unwrap())).await;
     wait_for_stalls(&uma, 2).await;
@@ -144,7 +145,7 @@ async fn printed_code_keeps_selling_while_one_of_three_staff_devices_runs() {
 
     sam.process.pause().unwrap();
     tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
-    let third = buy(&market, "third").await;
+    let third = buy(&market).await;
     assert!(
         third["failover_group_id"].is_string() && third["failover_group_id"] != second["failover_group_id"],
         "{third}"

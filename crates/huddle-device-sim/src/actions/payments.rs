@@ -120,9 +120,28 @@ pub fn send_new_submission(
     group: GroupIndex,
     build_request: impl FnOnce(String) -> Request,
 ) -> Option<()> {
-    let id: SubmissionId = format!("id{}", world.history.submissions.len()).parse().expect("the id is valid");
+    let id = generate_id(world);
     let request = build_request(id.to_string());
     send_submission_with_id(world, user, group, id, request)
+}
+
+/// Sends a purchase of `amount` with `is_new_id`, as the wallet does. No other purchase follows a redirect.
+pub fn send_new_id_purchase(
+    world: &mut World,
+    user: UserId,
+    group: GroupIndex,
+    payee: huddle_types::PublicKey,
+    amount: u64,
+) {
+    let id = generate_id(world);
+    let request = Request::Purchase { payee, amount, reference: id.to_string(), ticket: None, timeout_s: None };
+    let index = add_submission(world, user, group, id, request);
+    world.history.submissions[index].is_new_id = true;
+    send_submission(world, index, group);
+}
+
+fn generate_id(world: &World) -> SubmissionId {
+    format!("id{}", world.history.submissions.len()).parse().expect("the id is valid")
 }
 
 /// Sends `request` under the new `id`, which must be its `reference`.
@@ -133,6 +152,12 @@ pub fn send_submission_with_id(
     id: SubmissionId,
     request: Request,
 ) -> Option<()> {
+    let index = add_submission(world, user, group, id, request);
+    send_submission(world, index, group)
+}
+
+/// Adds the submission `id` to the history, and returns its index.
+fn add_submission(world: &mut World, user: UserId, group: GroupIndex, id: SubmissionId, request: Request) -> usize {
     let (index, device) = (world.history.submissions.len(), world.users[user].device);
     world.history.submissions.push(Submission {
         user,
@@ -148,7 +173,7 @@ pub fn send_submission_with_id(
         first_store_state: None,
         answers: Default::default(),
     });
-    send_submission(world, index, group)
+    index
 }
 
 fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option<()> {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Phase, Request, SubmissionState};
+use huddle_engine::{Phase, SubmissionState};
 use rand::RngExt;
 
 use super::convergence::{GroupState, get_group_state};
@@ -64,13 +64,7 @@ pub fn check_sale_without_till(world: &mut World) {
     tickets::issue_ticket(world, user);
     let payee = world.users[world.devices[till].owner].key;
     let (index, started_at) = (world.history.submissions.len(), world.scheduler.get_time());
-    payments::send_new_submission(world, user, group, |reference| Request::Purchase {
-        payee,
-        amount: 100,
-        reference,
-        ticket: None,
-        timeout_s: None,
-    });
+    payments::send_new_id_purchase(world, user, group, payee, 100);
     let find_paid_stall = |world: &World| {
         let mut answers = world.history.submissions[index].answers.iter();
         answers
@@ -95,13 +89,7 @@ pub fn check_sale_without_till(world: &mut World) {
         let payee = world.users[world.devices[till].owner].key;
         let has_joined = world.list_statuses(till).iter().any(|(each, status)| *each == failover && status.is_current);
         if !has_joined {
-            payments::send_new_submission(world, user, group, |reference| Request::Purchase {
-                payee,
-                amount: 1,
-                reference,
-                ticket: None,
-                timeout_s: None,
-            });
+            payments::send_new_id_purchase(world, user, group, payee, 1);
             world.advance_time(SALE_TIMEOUT);
         }
         has_joined

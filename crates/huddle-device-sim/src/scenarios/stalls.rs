@@ -41,7 +41,8 @@ impl World {
         let (customer, code) = (add_user(self, None), self.groups[STALL].customer_code.clone().unwrap().into());
         self.run_on_node(customer, |node| {
             node.add_ticket(bearer)?;
-            node.pay_code(&code, "", "lunch".parse().unwrap(), 100, String::new(), PurchaseOptions::default())
+            let options = PurchaseOptions { is_new_id: true, ..PurchaseOptions::default() };
+            node.pay_code(&code, "", "lunch".parse().unwrap(), 100, String::new(), options)
         });
         self.wait_for_submission(customer, STALL, "lunch")
     }

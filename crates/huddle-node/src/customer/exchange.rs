@@ -216,8 +216,7 @@ impl Exchange {
     pub fn advance(&mut self, context: &Context, now: Instant) -> bool {
         while let Some(output) = self.visit.poll_output() {
             match output {
-                // A till that returns does not know yet what its failover stall has sold.
-                Output::Redirect(code) => (self.redirect, self.is_index_incomplete) = (Some(code), Some(true)),
+                Output::Redirect(code) => self.redirect = Some(code),
                 output => self.outputs.push(output),
             }
         }
@@ -347,9 +346,9 @@ impl Exchange {
         if !is_waiting && state != StallState::Dissolved {
             return Ok(false);
         }
-        let may_gain_funds = self.refresh.is_some();
+        let (may_gain_funds, is_redirected) = (self.refresh.is_some(), self.redirect.is_some());
         let rows = self.commit_step(context, |step| {
-            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.is_index_incomplete)
+            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.is_index_incomplete, is_redirected)
         })?;
         for row in &rows {
             if let Row::Purchase(_, record) = row
@@ -366,7 +365,8 @@ impl Exchange {
                 || record.order.may_be_paid_elsewhere() && self.is_index_incomplete == Some(true)
         };
         self.query_foreign_results(context, now, purchases.iter_unsigned().filter(is_unsignable).cloned().collect());
-        if self.is_index_incomplete.is_none()
+        if tables.is_key_imported()
+            && self.is_index_incomplete.is_none()
             && purchases.iter_unsigned().any(|record| record.order.may_be_paid_elsewhere())
         {
             self.visit.query_account(now, context.secret_key.get_public_key());

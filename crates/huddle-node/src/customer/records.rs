@@ -59,7 +59,7 @@ pub(crate) struct Order {
     pub timeout_s: u32,
     /// Whether it is no second attempt of another purchase.
     pub is_independent: bool,
-    /// Whether the client chose the id, and the key is from another device, which may have paid under that id.
+    /// Whether the id is not known to be new, so that another device of the key may have paid under it.
     pub may_be_foreign: bool,
 }
 

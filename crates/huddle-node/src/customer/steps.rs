@@ -189,19 +189,22 @@ impl Step<'_> {
 
     /// Signs or withdraws each unsigned purchase that `state` and the time decide. While `may_gain_funds`, a purchase that
     /// the funds do not cover keeps waiting. One at a dissolved stall waits for [`Self::store_foreign_results`].
-    /// So does one that may be foreign, unless `is_index_incomplete`, the stall's answer about the device's key, is false.
+    /// So does one that may be foreign under an imported key, unless `is_index_incomplete`, the stall's answer about that key,
+    /// is false. If `is_redirected`, each one that may be foreign is withdrawn: neither stall knows the other's sales.
     pub fn sign_purchases(
         self,
         state: StallState,
         device_key: &SecretKey,
         may_gain_funds: bool,
         is_index_incomplete: Option<bool>,
+        is_redirected: bool,
     ) -> Vec<Row> {
         let (purchases, visit) =
             (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
         let mut funds = Funds::new(&visit.code.genesis, purchases, self.tickets);
         let signed = Vec::from_iter(purchases.iter_open().filter(|record| record.get_request().is_some()));
         let awaits_top_up = purchases.top_ups.values().any(|record| record.foreign_use.is_none());
+        let awaits_index = self.tables.is_key_imported() && is_index_incomplete != Some(false);
         let min_position = purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
         let mut rows = Vec::new();
         if state == StallState::Dissolved && visit.state == VisitState::Open {
@@ -213,7 +216,8 @@ impl Step<'_> {
             let clock_s = match state {
                 _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
-                _ if record.order.may_be_paid_elsewhere() && is_index_incomplete != Some(false) => continue,
+                _ if record.order.may_be_paid_elsewhere() && is_redirected => Err(Rejection::AmbiguousId),
+                _ if record.order.may_be_paid_elsewhere() && awaits_index => continue,
                 _ if signed.iter().any(|first| record.is_second_attempt_of(first)) => continue,
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,

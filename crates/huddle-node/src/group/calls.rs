@@ -184,8 +184,7 @@ impl Group {
         } else {
             let code = self.read_visit(|visit| Ok(visit.get_visit().code.clone()))?;
             let is_independent = matches!(request, Request::Transfer { .. });
-            let may_be_foreign = context.store.lock_tables().is_key_imported();
-            let order = Order { may_be_foreign, ..Order::new(request, "", code.genesis.founder, is_independent)? };
+            let order = Order::new(request, "", code.genesis.founder, is_independent)?;
             self.wait_for_refresh(&code, id, &order).await?;
             let _guard = context.stalls.lock_purchases();
             if let Some(vendor) = code.genesis.extension.vendor.as_ref().filter(|_| self.get_submission(id).is_err()) {

@@ -63,8 +63,8 @@ impl Node {
             return group.submit_async(id, request).await;
         }
         self.check_unknown_code(code)?;
-        let may_be_foreign = !is_new_id && context.store.lock_tables().is_key_imported();
-        let order = Order { may_be_foreign, ..Order::new(request, name, genesis.founder, is_further_order)? };
+        let order =
+            Order { may_be_foreign: !is_new_id, ..Order::new(request, name, genesis.founder, is_further_order)? };
         let visit = Group::from_visit(group_id, context.clone());
         if visit.get_submission(&id).is_err() {
             self.check_member_submissions(group_id, &id, &order.request)?;

@@ -25,7 +25,8 @@ pub struct PurchaseOptions {
     /// After how many seconds the purchase lapses: 5 to 600, and 60 by default.
     pub timeout_s: Option<u32>,
     /// Whether the caller has just generated the id, so that no other device can have used it. Otherwise the call fails
-    /// with `ambiguous_group` while another stall of the vendor is [unsynced](Node::list_unsynced_groups).
+    /// with `ambiguous_group` while another stall of the vendor is [unsynced](Node::list_unsynced_groups), and a
+    /// redirect to a failover stall withdraws the purchase as `ambiguous_id`.
     pub is_new_id: bool,
     /// Whether the purchase is a further order, and no second attempt. At a visited stall it then neither replaces nor
     /// awaits the pending ones.

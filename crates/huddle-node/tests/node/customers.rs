@@ -81,6 +81,12 @@ fn submit_purchase(
         .map_err(|error| error.get_code())
 }
 
+/// Like [`submit_purchase`], with `is_new_id`, so that the purchase can follow a redirect.
+fn submit_new_id(customer: &Device, code: &ScannedCode, id: &str, amount: u64) {
+    let options = PurchaseOptions { timeout_s: Some(5), is_new_id: true, ..PurchaseOptions::default() };
+    customer.node.pay_code(code, "", id.parse().unwrap(), amount, String::new(), options).unwrap();
+}
+
 async fn wait_for_result(customer: &Device, code: &ScannedCode, id: &str) -> SubmissionView {
     let visit = customer.node.get_group(code.get_genesis().compute_group_id()).unwrap();
     await_with_timeout(visit.wait_for_submission(&id.parse().unwrap())).await.unwrap()
@@ -88,6 +94,10 @@ async fn wait_for_result(customer: &Device, code: &ScannedCode, id: &str) -> Sub
 
 async fn complete_purchase(customer: &Device, code: &ScannedCode, id: &str, amount: u64) -> u64 {
     submit_purchase(customer, code, id, amount).unwrap();
+    wait_until_applied(customer, code, id).await
+}
+
+async fn wait_until_applied(customer: &Device, code: &ScannedCode, id: &str) -> u64 {
     let view = wait_for_result(customer, code, id).await;
     assert_eq!(view.state, SubmissionState::Applied, "{view:?}");
     view.position.unwrap()
@@ -612,12 +622,13 @@ async fn signed_purchase_and_its_second_attempt_stay_with_the_silent_till_until_
     scenario.lose_answer("lunch", 30).await;
     scenario.till.node.close();
     scenario.channel.set_blocked(false);
-    submit_purchase(customer, code, "again", 30).unwrap();
+    submit_new_id(customer, code, "again", 30);
     wait_until(|| standby.node.list_groups().len() == 2).await;
     let view = wait_for_result(customer, code, "again").await;
     assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("lapsed"), None));
     scenario.get_visit().leave().unwrap();
-    complete_purchase(customer, code, "with-consent", 30).await;
+    submit_new_id(customer, code, "with-consent", 30);
+    wait_until_applied(customer, code, "with-consent").await;
     assert_eq!(scenario.get_funds(), (40, 30));
 }
 
@@ -628,7 +639,7 @@ async fn price_code_stays_with_its_stall_and_staff_get_a_new_one_from_the_failov
     let create_code = |stall: &Group| ScannedCode::parse(&stall.create_order_code(30, false).unwrap().code).unwrap();
     let old_code = create_code(&stall);
     scenario.till.node.close();
-    submit_purchase(&scenario.customer, &old_code, "old", 30).unwrap();
+    submit_new_id(&scenario.customer, &old_code, "old", 30);
     assert!(wait_for_result(&scenario.customer, &old_code, "old").await.is_withdrawn);
     let failover = standby.node.find_serving_stall_async(&stall).await.unwrap();
     assert_eq!(failover.get_status().unwrap().stall.unwrap().failover_for, Some(stall.get_id()));
@@ -645,7 +656,7 @@ async fn staff_that_have_closed_the_stall_or_its_failover_sell_nothing() {
         } else {
             stall.submit("close".parse().unwrap(), Request::Dissolve {}).unwrap();
         }
-        submit_purchase(&scenario.customer, &scenario.code, "lunch", 30).unwrap();
+        submit_new_id(&scenario.customer, &scenario.code, "lunch", 30);
         assert!(wait_for_result(&scenario.customer, &scenario.code, "lunch").await.is_withdrawn);
         assert_eq!(standby.node.list_groups().len(), 1 + usize::from(has_failover));
     }
@@ -656,18 +667,17 @@ async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_ke
     let (mut scenario, standby, stall) = start_with_standby().await;
     scenario.restart_customer(BACK_UP);
     scenario.till.node.close();
-    let position = scenario.complete_purchase("lunch", 30).await;
+    submit_new_id(&scenario.customer, &scenario.code, "lunch", 30);
+    let position = wait_until_applied(&scenario.customer, &scenario.code, "lunch").await;
     let second = scenario.open_second_device();
     second.node.add_ticket(issue_ticket(1)).unwrap();
     second
         .node
         .pay_code(&scenario.code, "", "while-silent".parse().unwrap(), 30, String::new(), PurchaseOptions::default())
         .unwrap();
-    // It hears the redirect, and the till returns before it has met the standby.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    let till = Node::open(create_config(&scenario.till.directory), scenario.channel.add_station(false)).unwrap();
     let view = wait_for_result(&second, &scenario.code, "while-silent").await;
     assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("ambiguous_id"), None));
+    let till = Node::open(create_config(&scenario.till.directory), scenario.channel.add_station(false)).unwrap();
     scenario.stall = till.get_group(stall.get_id()).unwrap();
     scenario.restart_customer(RESTORE);
     assert_eq!(scenario.complete_purchase("lunch", 30).await, position);
@@ -686,6 +696,28 @@ async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_ke
     assert_eq!((scenario.get_takings(), standby.node.list_groups().len()), (1, 2));
 }
 
+/// Bug 1772: the device that generated the key moved the id to the failover stall, which paid it again.
+#[tokio::test]
+async fn redirect_withdraws_an_id_that_a_second_device_has_paid() {
+    let (scenario, _standby, _) = start_with_standby().await;
+    let (first, second, code) = (&scenario.customer, scenario.open_second_device(), &scenario.code);
+    let pay = |device: &Device, id: &str, is_new_id| {
+        let options = PurchaseOptions { is_new_id, ..PurchaseOptions::default() };
+        device.node.pay_code(code, "", id.parse().unwrap(), 30, String::new(), options).unwrap();
+    };
+    second.node.add_ticket(issue_ticket(1)).unwrap();
+    pay(&second, "lunch", true);
+    wait_until_applied(&second, code, "lunch").await;
+    scenario.till.node.close();
+    pay(first, "lunch", false);
+    let view = wait_for_result(first, code, "lunch").await;
+    assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("ambiguous_id"), None));
+    assert_eq!((view.is_withdrawn, scenario.get_funds()), (true, (100, 0)));
+    pay(first, "dinner", true);
+    let view = wait_for_result(first, code, "dinner").await;
+    assert_eq!((view.state, view.failover_group_id.is_some()), (SubmissionState::Applied, true));
+}
+
 #[tokio::test]
 async fn customer_on_unicast_pays_the_failover_stall() {
     let [till, standby, customer] = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
@@ -697,7 +729,8 @@ async fn customer_on_unicast_pays_the_failover_stall() {
     till.node.close();
     // The customer takes the till to be present for 2 s after its last answer, and would sign for it.
     tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
-    customer.node.pay_code(&code, "", "second".parse().unwrap(), 5, String::new(), PurchaseOptions::default()).unwrap();
+    let options = PurchaseOptions { is_new_id: true, ..PurchaseOptions::default() };
+    customer.node.pay_code(&code, "", "second".parse().unwrap(), 5, String::new(), options).unwrap();
     let view = wait_for_result(&customer, &code, "second").await;
     assert_eq!((view.state, view.failover_group_id.is_some()), (SubmissionState::Applied, true));
 }
