@@ -11,4 +11,4 @@
 The limit's test, `reissued_ticket_is_refused_by_a_stall_that_no_file_names`, is expected to fail.
 
 Checked by the referee, a model: the argument holds for a device that has only scanned the vendor's text, unless the operator must countersign every new stall.
-It does not hold for voting or former staff, or for the standby of a lost stall, whose keys are in the statements: [bug 1810](bug-1810-named-staff-need-not-answer.md).
+It does not hold for voting or former staff, or for the standby of a lost stall, whose keys are in the statements. They must answer since the fix of [bug 1810](bug-1810-named-staff-need-not-answer.md).

@@ -6,4 +6,4 @@
 - **Cause.** Only the devices that had opened a known stall had to answer. That is the limit of [bug 803](bug-803-later-stall-was-in-no-file.md), but a failover needs no action by staff, and the till's statement lists the standby.
 - **Fix.** Each staff device without a vote must answer too, for `reissue` as well.
 - **What remains.** No standby of a stall that is declared lost is asked.
-- **Test.** `standby_must_answer_because_it_may_have_a_failover_stall`.
+- **Test.** `current_and_former_staff_must_answer_because_they_may_have_another_stall`.

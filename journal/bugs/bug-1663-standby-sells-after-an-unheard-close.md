@@ -21,4 +21,4 @@ Until then the till's status has `has_unconfirmed_copy`. The guide says to close
 `standby_that_was_paused_during_the_close_sells_nothing_once_the_till_has_gone` is expected to fail.
 
 Checked by the referee, a model: the argument holds. `select_failover_stall` opens nothing once the device knows of a close, and a new customer carries no evidence of one.
-A closing time in the vendor's identity would depend on a clock and miss an early close. `settle` misses the sale only in the cases of [bug 1810](bug-1810-named-staff-need-not-answer.md).
+A closing time in the vendor's identity would depend on a clock and miss an early close. `settle` requires the standby's answer, also if the stall is lost: [bug 1810](bug-1810-named-staff-need-not-answer.md).

@@ -20,5 +20,5 @@ is a safe refusal that every operator can satisfy. Scripts must now pass it.
 
 The limit's test, `sale_at_a_stall_that_no_file_names_leaves_the_leftovers_provisional`, is expected to fail.
 
-Checked by the referee, a model: both points of "What has no fix" hold for a device or vendor that no file names. That the other staff of a lost stall need not answer is
-fixable, because its statement names them: [bug 1810](bug-1810-named-staff-need-not-answer.md).
+Checked by the referee, a model: both points of "What has no fix" hold for a device or vendor that no file names. That the other staff of a lost stall did not have to answer was
+fixable, because its statement names them, and is fixed: [bug 1810](bug-1810-named-staff-need-not-answer.md).

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use huddle_types::codec::DecodeError;
 use huddle_types::{
     Account, AccountId, ArchivedAccount, Certificate, DirectVerifier, Fingerprint, Genesis, GroupId, Hash,
-    InvalidGenesis, LogRecord, Position, PublicKey, SaleId, SecretKey, Signature, TimestampMs, Verifier,
+    InvalidGenesis, LogRecord, Name, Position, PublicKey, SaleId, SecretKey, Signature, TimestampMs, Verifier,
 };
 use serde::{Deserialize, Serialize};
 
@@ -171,7 +171,6 @@ impl Statement {
             .chain(tail_voters)
             .chain(self.exporter.map(|(key, _)| key))
             .all(|key| key == self.genesis.founder);
-        let voter_keys = ledger.roster().voters.iter().map(|voter| voter.key).collect();
         let (state, sales_index) = (ledger.state, ledger.sales);
         ensure(self.is_closed == state.is_dissolved, ProofError::Invalid("is_closed contradicts the log"))?;
         ensure(
@@ -197,7 +196,6 @@ impl Statement {
             verified_sales,
             sale_receipt: None,
             is_signed_by_founder_only,
-            voter_keys,
             reconciled_accounts: None,
             unproven_balances: BTreeMap::new(),
             contested_refunds: Vec::new(),
@@ -226,7 +224,6 @@ pub struct VerifiedStatement {
     /// Whether the statement was part of a receipt.
     pub(crate) is_receipt: bool,
     is_signed_by_founder_only: bool,
-    voter_keys: BTreeSet<PublicKey>,
     pub(crate) reconciled_accounts: Option<Vec<Account>>,
     /// The part of each balance in `reconciled_accounts` that may belong to another account.
     pub(crate) unproven_balances: BTreeMap<AccountId, i128>,
@@ -267,14 +264,20 @@ impl VerifiedStatement {
         self.is_receipt || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
     }
 
-    /// Lists the keys of a vendor's staff that neither vote nor have left. Each may have opened a failover stall by itself.
-    pub fn list_standby_keys(&self) -> Vec<PublicKey> {
-        let has_failover = self.genesis().is_v5() && self.genesis().extension.vendor.is_some();
-        let staff = self
-            .list_accounts()
-            .into_iter()
-            .filter(|each| has_failover && each.is_open() && !each.extension.is_customer);
-        staff.map(|account| account.key).filter(|key| !self.voter_keys.contains(key)).collect()
+    /// Lists the key and the name of each current or former staff device of a vendor's stall, except its founder. Each holds
+    /// the vendor's secret key, and may have opened another stall. An archive lists none.
+    pub fn list_other_staff(&self) -> Vec<(PublicKey, Name)> {
+        let genesis = self.genesis();
+        if !genesis.is_v5() || genesis.extension.vendor.is_none() {
+            return Vec::new();
+        }
+        // A ticket holder who may vote is no customer, so only the host role identifies staff there.
+        let is_staff = |account: &Account| {
+            self.state.hosts.contains_key(&account.id)
+                || !account.extension.is_customer && !genesis.extension.can_ticket_holders_vote
+        };
+        let staff = self.list_accounts().into_iter().filter(|each| is_staff(each) && each.key != genesis.founder);
+        staff.map(|account| (account.key, account.name.clone())).collect()
     }
 
     /// Returns the sale whose receipt this statement stands for, if it does.

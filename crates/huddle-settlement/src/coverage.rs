@@ -6,7 +6,8 @@
 //!
 //! No clock dates that list. An *answer* is a statement that signs the operator's challenge, or for a replacement the
 //! ticket's block. Each device that opened a stall must answer, because only it knows what it opened next.
-//! So must each standby, which opens a failover stall unasked.
+//! So must all other staff that a statement names, also in a lost stall: each can open a stall, and a standby does so
+//! unasked. Only the operator's declaration that the device is lost replaces its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -28,9 +29,19 @@ pub struct StaleSource {
     pub name: Name,
     /// The time of a stall's last known block, or of the export of a vendor's last statement, by that device's clock.
     pub known_until_ms: TimestampMs,
-    /// The vendor's stalls whose founders or standbys have not signed the challenge, or do not hold the block.
+    /// The vendor's stalls whose founders have not signed the challenge, or do not hold the block.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unanswered_stalls: Vec<GroupId>,
+    /// The names of the vendor's other staff devices that have not answered, by key.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unanswered_devices: BTreeMap<PublicKey, Name>,
+}
+
+/// What a vendor has not answered: see the fields of [`StaleSource`].
+#[derive(Default)]
+struct MissingAnswers {
+    stalls: Vec<GroupId>,
+    devices: BTreeMap<PublicKey, Name>,
 }
 
 /// What a [`StaleSource`] is.
@@ -50,10 +61,13 @@ impl fmt::Display for StaleSource {
             SourceId::Stall(group) => write!(formatter, "NOT CLOSED \"{name}\" ({group}): it may have later sales"),
             SourceId::Vendor(_) => {
                 write!(formatter, "STALE \"{name}\": the vendor may have a later stall")?;
-                self.unanswered_stalls.iter().try_for_each(|group| {
+                for group in &self.unanswered_stalls {
+                    write!(formatter, "; the till of {group} has not answered (--lost-stall if it is gone)")?;
+                }
+                self.unanswered_devices.iter().try_for_each(|(key, name)| {
                     write!(
                         formatter,
-                        "; the till or other staff of {group} has not answered (--lost-stall if it is gone)"
+                        "; the staff device \"{name}\" has not answered (collect its statement, or pass --lost-device {key} if it cannot save one)"
                     )
                 })
             }
@@ -87,7 +101,7 @@ impl Coverage<'_> {
         self.lost_ticket.is_some_and(|key| statement.is_ticket_blocked(key))
     }
 
-    /// Reports each expected stall that has no file, and each stall that counts as lost.
+    /// Reports each expected stall that has no file, and each stall and device that counts as lost.
     pub fn report_stalls(
         &self,
         copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
@@ -98,6 +112,11 @@ impl Coverage<'_> {
         expected_groups.extend(registered.chain(self.stalls.iter_named_groups()));
         let is_named = |group: &&GroupId| expected_groups.contains_key(group) || copies_by_group.contains_key(group);
         settlement.lost_stalls = self.terms.lost_groups.iter().filter(is_named).copied().collect();
+        if !self.terms.lost_devices.is_empty() {
+            let staff = copies_by_group.values().flatten().flat_map(VerifiedStatement::list_other_staff);
+            let named_keys = BTreeSet::from_iter(staff.map(|(key, _)| key).chain(self.stalls.iter_founders()));
+            settlement.lost_devices = self.terms.lost_devices.intersection(&named_keys).copied().collect();
+        }
         for (group, name) in expected_groups {
             if !copies_by_group.contains_key(&group) && !self.terms.lost_groups.contains(&group) {
                 settlement.withheld_groups.push(WithheldGroup { group, name, reason: WithholdingReason::NoStatement });
@@ -127,34 +146,33 @@ impl Coverage<'_> {
         self.shows_block(statement) || known_stalls.get_attestation().is_some_and(is_attested)
     }
 
-    /// Returns `None` if `vendor` has answered, and otherwise the stalls whose founders or standbys have not. `copies` are its files.
-    fn find_unanswered_stalls(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<Vec<GroupId>> {
+    /// Returns `None` if `vendor` has answered, and otherwise the founders and other staff that have not. `copies` are its files.
+    fn find_missing_answers(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<MissingAnswers> {
         let answers = Vec::from_iter(copies.iter().filter(|copy| self.is_answer(copy)));
         // A founder stores the blocks that its stall orders.
         let founders = copies.iter().filter(|copy| self.shows_block(copy)).map(|copy| copy.genesis().founder);
         let devices = BTreeSet::from_iter(answers.iter().filter_map(|copy| copy.get_exporter()).chain(founders));
-        let (mut unanswered, mut lost_devices) = (Vec::new(), BTreeSet::new());
+        let is_missing = |key: &PublicKey| !devices.contains(key) && !self.terms.lost_devices.contains(key);
+        let (mut missing, mut lost_devices) = (MissingAnswers::default(), self.terms.lost_devices.clone());
         for (group, founder) in self.stalls.list_last_stalls(&vendor.key) {
             if self.terms.lost_groups.contains(&group) {
                 lost_devices.insert(founder);
-            } else if !devices.contains(&founder) {
-                unanswered.push(group);
+            } else if is_missing(&founder) {
+                missing.stalls.push(group);
             }
         }
-        let mut latest_copies = BTreeMap::new();
-        for &copy in copies.iter().filter(|copy| !self.terms.lost_groups.contains(copy.group())) {
-            let latest = latest_copies.entry(*copy.group()).or_insert(copy);
-            *latest = std::cmp::max_by_key(*latest, copy, |each| (each.log().length(), each.list_standby_keys()));
-        }
-        for (group, latest) in latest_copies {
-            if !unanswered.contains(&group) && !latest.list_standby_keys().iter().all(|key| devices.contains(key)) {
-                unanswered.push(group);
+        let staff = copies.iter().flat_map(|copy| copy.list_other_staff()).filter(|(key, _)| is_missing(key));
+        for (key, name) in staff {
+            // The least name is kept, so that the order of the files has no effect.
+            if missing.devices.get(&key).is_none_or(|kept_name| name.as_str() < kept_name.as_str()) {
+                missing.devices.insert(key, name);
             }
         }
         // Staff who have outlived a lost till may have reopened its stall.
         let has_other_staff = (copies.iter().filter(|copy| copy.get_known_stalls().is_some()))
             .any(|copy| copy.get_exporter().is_none_or(|key| !lost_devices.contains(&key)));
-        (!unanswered.is_empty() || answers.is_empty() && has_other_staff).then_some(unanswered)
+        (!missing.stalls.is_empty() || !missing.devices.is_empty() || answers.is_empty() && has_other_staff)
+            .then_some(missing)
     }
 
     /// Reports each listed vendor that is missing or stale.
@@ -178,19 +196,20 @@ impl Coverage<'_> {
                     || copies_by_group.get(group).into_iter().flatten().any(|copy| self.is_final(copy))
             };
             let has_final_export = export.is_some_and(|(is_final, _)| is_final);
-            let unanswered_stalls = if !has_final_export && !groups.iter().all(is_final_stall) {
+            let missing_answers = if !has_final_export && !groups.iter().all(is_final_stall) {
                 // The stall itself is reported.
                 None
             } else if self.requires_answers() {
-                self.find_unanswered_stalls(vendor, &copies)
+                self.find_missing_answers(vendor, &copies)
             } else {
-                (export.is_some() && !has_final_export).then(Vec::new)
+                (export.is_some() && !has_final_export).then(MissingAnswers::default)
             };
-            settlement.stale_sources.extend(unanswered_stalls.map(|unanswered_stalls| StaleSource {
+            settlement.stale_sources.extend(missing_answers.map(|missing| StaleSource {
                 id: SourceId::Vendor(vendor.key),
                 name: vendor.name.clone(),
                 known_until_ms: export.map_or(0, |(_, exported_at_ms)| exported_at_ms),
-                unanswered_stalls,
+                unanswered_stalls: missing.stalls,
+                unanswered_devices: missing.devices,
             }));
         }
     }

@@ -57,6 +57,8 @@ pub struct Terms {
     pub vendors: Vec<Vendor>,
     /// The stalls whose staff can no longer save a statement. Their files, if any, count as final.
     pub lost_groups: BTreeSet<GroupId>,
+    /// The keys of the staff devices that can no longer save a statement. They need not answer.
+    pub lost_devices: BTreeSet<PublicKey>,
     /// The tickets that the operator sold. Unless this is empty, any other has [`TicketHold::Unlisted`].
     pub issued_tickets: Vec<Ticket>,
     /// The top-ups that the operator sold. A stall learns of one only when it is spent or redeemed, so its payee gets an
@@ -88,6 +90,8 @@ pub struct Settlement {
     pub stale_sources: Vec<StaleSource>,
     /// The [`Terms::lost_groups`] that are registered, or that a file names.
     pub lost_stalls: Vec<GroupId>,
+    /// The [`Terms::lost_devices`] that a file names as staff.
+    pub lost_devices: Vec<PublicKey>,
     /// False if a stall that no file names may have drawn from the tickets, or if the settlement is not complete. To
     /// exclude such a stall, the terms must list every payee, and each vendor must have signed [`Terms::challenge`].
     pub are_leftovers_final: bool,
@@ -159,6 +163,7 @@ fn settle_groups(
                     name: name.clone(),
                     known_until_ms,
                     unanswered_stalls: Vec::new(),
+                    unanswered_devices: BTreeMap::new(),
                 }));
             } else {
                 selection.withhold_unregistered();

@@ -1,7 +1,7 @@
 //! What is left of one ticket, for its replacement.
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{Amount, Fingerprint, GroupId, Name, PaymentSource, Ticket};
+use huddle_types::{Amount, Fingerprint, GroupId, Name, PaymentSource, PublicKey, Ticket};
 
 use crate::{StaleSource, Terms, WithholdingReason, settle_groups};
 
@@ -36,6 +36,8 @@ pub struct Remainder {
     pub stale_sources: Vec<StaleSource>,
     /// See [`crate::Settlement::lost_stalls`].
     pub lost_stalls: Vec<GroupId>,
+    /// See [`crate::Settlement::lost_devices`].
+    pub lost_devices: Vec<PublicKey>,
 }
 
 /// Returns what `statements` show to remain of `ticket`.
@@ -69,5 +71,6 @@ pub fn compute_remainder(
         reserved: amounts.reserved as Amount,
         stale_sources: settlement.stale_sources,
         lost_stalls: settlement.lost_stalls,
+        lost_devices: settlement.lost_devices,
     })
 }

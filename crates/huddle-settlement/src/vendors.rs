@@ -73,6 +73,11 @@ impl VendorStalls {
         self.origins.get(key).into_iter().flat_map(BTreeMap::keys).copied()
     }
 
+    /// Iterates over the founder of each stall.
+    pub fn iter_founders(&self) -> impl Iterator<Item = PublicKey> {
+        self.origins.values().flat_map(BTreeMap::values).map(|&(founder, _)| founder)
+    }
+
     /// Lists the stalls of the vendor with `key` that their own founder has not replaced, each with that founder.
     pub fn list_last_stalls(&self, key: &PublicKey) -> Vec<(GroupId, PublicKey)> {
         let origins = self.origins.get(key).into_iter().flatten();

@@ -147,15 +147,13 @@ impl SiteReport {
                 *self.final_phases.entry(phase.clone()).or_default() += count;
             }
             let closing = check.find_closing_statement();
-            // A standby would have to answer the challenge too, which only the founder can.
+            evidence.keyless_staff.extend(closing.iter().flat_map(|each| each.list_other_staff()).map(|(key, _)| key));
             let founder = plan.groups[group.index].members[0].device;
             let has_answer = results.iter().any(|result| {
                 result.device == founder && result.audit.as_ref().is_some_and(|audit| audit.statement.is_some())
             });
-            evidence.is_complete &= closing.is_some_and(|closing| {
-                group.kind != GroupKind::Stall
-                    || (closing.list_standby_keys().is_empty() && (has_answer || !is_excused(founder)))
-            });
+            evidence.is_complete &=
+                closing.is_some() && (group.kind != GroupKind::Stall || has_answer || !is_excused(founder));
             if let Some(statement) = closing.filter(|_| group.kind == GroupKind::Kitty) {
                 let credits = statement.list_accounts().into_iter().map(|account| i128::from(account.balance.max(0)));
                 evidence.kitty_credits.insert(*statement.group(), credits.sum());

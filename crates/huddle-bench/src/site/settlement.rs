@@ -28,8 +28,10 @@ pub(super) struct Evidence {
     pub takings: BTreeMap<usize, i128>,
     /// What each device saw applied, if it saw every result and each of its stalls has closed.
     pub spending: BTreeMap<usize, i128>,
-    /// Whether every group has a closing statement, no stall has closed with a standby, and no disruption has
-    /// cost a founder's statement.
+    /// The staff other than the founders. The bench gives them no vendor's key, so they can neither answer the challenge nor
+    /// open a stall, and are passed as `--lost-device`.
+    pub keyless_staff: Vec<PublicKey>,
+    /// Whether every group has a closing statement, and no disruption has cost a founder's statement.
     pub is_complete: bool,
 }
 
@@ -95,13 +97,13 @@ struct Payment {
 }
 
 /// Runs `huddle_program` as the operator would after the load.
-fn run_settle(plan: &Plan, files: &[String], huddle_program: &Path) -> Result<(i32, Output)> {
+fn run_settle(plan: &Plan, evidence: &Evidence, huddle_program: &Path) -> Result<(i32, Output)> {
     let directory = tempfile::tempdir()?;
     let write_file = |name: &str, content: &str| {
         fs::write(directory.path().join(name), content)
             .with_context(|| format!("cannot write {name} in {}", directory.path().display()))
     };
-    files.iter().enumerate().try_for_each(|(index, file)| write_file(&format!("{index}.json"), file))?;
+    evidence.files.iter().enumerate().try_for_each(|(index, file)| write_file(&format!("{index}.json"), file))?;
     let mut command = Command::new(huddle_program);
     command.current_dir(&directory).args(["settle", ".", "--json", "--issuer"]);
     command.arg(plan.derive_issuer_key().get_public_key().to_string());
@@ -115,6 +117,7 @@ fn run_settle(plan: &Plan, files: &[String], huddle_program: &Path) -> Result<(i
         write_file("tickets.csv", &format!("ticket\n{}", String::from_iter(tickets)))?;
         command.args(["--vendors", "vendors.csv", "--tickets", "tickets.csv", "--challenge"]);
         command.arg(CHALLENGE.to_string());
+        command.args(evidence.keyless_staff.iter().map(|key| format!("--lost-device={key}")));
     }
     let output = command.output().with_context(|| format!("cannot run {}", huddle_program.display()))?;
     match output.status.code() {
@@ -138,7 +141,7 @@ pub(super) fn check_settlement(
     if evidence.files.is_empty() {
         return Ok((SettlementSummary { exit_status: INCOMPLETE_STATUS, ..SettlementSummary::default() }, Vec::new()));
     }
-    let (exit_status, output) = run_settle(plan, &evidence.files, huddle_program)?;
+    let (exit_status, output) = run_settle(plan, evidence, huddle_program)?;
     let payouts = BTreeMap::from_iter(
         output.currencies.iter().flat_map(|book| &book.payouts).map(|each| (each.key, each.amount)),
     );

@@ -12,9 +12,9 @@ use super::context::Context;
 use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LostStallOption};
+use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LossOptions};
 use super::settle::inputs::{read_all_statements, read_stall_ids, read_vendors};
-use super::settle::staleness::{describe_lost_stall, describe_stale_source};
+use super::settle::staleness::{describe_lost_device, describe_lost_stall, describe_stale_source};
 use crate::spreadsheet::{COPY_ONLY_LETTER, Sheet, escape_text, is_unambiguous_text};
 
 #[derive(clap::Args)]
@@ -94,7 +94,7 @@ pub struct ReissueCommand {
     #[arg(long, value_name = "FILE")]
     stalls: Option<PathBuf>,
     #[command(flatten)]
-    lost_stalls: LostStallOption,
+    losses: LossOptions,
     /// Reissue although a stall is neither closed nor shows the block; what the ticket has paid there since is your loss
     #[arg(long)]
     accept_stale: bool,
@@ -131,7 +131,8 @@ impl ReissueCommand {
                 sheet.rows[index].number
             )));
         }
-        let Remainder { leftover: remainder, reserved, stale_sources, lost_stalls } = self.compute_remainder(lost)?;
+        let Remainder { leftover: remainder, reserved, stale_sources, lost_stalls, lost_devices } =
+            self.compute_remainder(lost)?;
         let reserved_text = (reserved > 0).then(|| {
             format!(
                 "{} reserved, because a stall's histories disagree on its refund or it was drawn in a payment that is not settled",
@@ -160,7 +161,7 @@ impl ReissueCommand {
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
         // The decisions may be in the directory of the tickets, whose lock is not reentrant.
         drop(directory_lock);
-        self.lost_stalls.record_stalls(&lost_stalls, &self.lost.select_decision_file());
+        self.losses.record_losses(&lost_stalls, &lost_devices, &self.lost.select_decision_file());
 
         let (amount, block) = (lost.currency.format_money(remainder), replacement.revocation.to_string());
         // The lost device spends a contested refund again if it saw the history with that refund.
@@ -177,6 +178,7 @@ impl ReissueCommand {
         );
         text.extend((!stale_sources.is_empty()).then(|| format!("\n\nAccepted as stale:\n{stale_text}")));
         text.extend(lost_stalls.iter().map(|group| format!("\n\n{}", describe_lost_stall(group))));
+        text.extend(lost_devices.iter().map(|key| format!("\n\n{}", describe_lost_device(key))));
         if self.vendors.is_empty() && self.stalls.is_none() {
             eprintln!("warning: without --vendors or --stalls, a stall that no file names is not noticed");
         }
@@ -189,6 +191,7 @@ impl ReissueCommand {
             "block": block,
             "stale_sources": stale_sources,
             "lost_stalls": lost_stalls,
+            "lost_devices": lost_devices,
         });
         context.output.print_value(&view, text)
     }
@@ -198,11 +201,20 @@ impl ReissueCommand {
         let statements = read_all_statements(&self.statements)?;
         let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
         let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
-        let mut lost_groups = self.lost.select_decision_file().read_decisions()?.lost_stalls;
-        lost_groups.extend(&self.lost_stalls.lost_stalls);
+        let Decisions { lost_stalls: mut lost_groups, mut lost_devices, .. } =
+            self.lost.select_decision_file().read_decisions()?;
+        lost_groups.extend(&self.losses.lost_stalls);
+        lost_devices.extend(&self.losses.lost_devices);
         compute_remainder(
             statements,
-            Terms { registered_groups, vendors, lost_groups, blocked_tickets: [lost.key].into(), ..Terms::default() },
+            Terms {
+                registered_groups,
+                vendors,
+                lost_groups,
+                lost_devices,
+                blocked_tickets: [lost.key].into(),
+                ..Terms::default()
+            },
             lost,
         )
         .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))

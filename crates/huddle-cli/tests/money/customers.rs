@@ -275,6 +275,7 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
     staff[0].process.kill().await.unwrap();
     market.ada.run_line(format!("buy {} 5", market.code)).await;
     staff[1].run_line(format!("refund {position} 2")).await;
+    market.save_output(&staff[1], "statement", "sue.json").await;
     market.ada.run_line("wake").await;
     assert_eq!(get_remaining_value(&market.ada).await, 3500);
 
@@ -287,7 +288,11 @@ async fn four_tills_sell_refund_and_close_and_the_vendor_is_paid_the_net_sales()
     market.save_output(&market.ada, "ticket evidence", "evidence").await;
     for files in ["empty.json early.json statement.json", "empty.json early.json statement.json receipt.json evidence"]
     {
-        assert_eq!(market.settle_files(files).await, (0, "15.00".to_owned(), "35.00".to_owned()), "{files}");
+        // Bug 1810: the settlement is complete only with the answer of each voter.
+        for (files, exit_status) in [(files.to_owned(), 3), (format!("{files} sue.json"), 0)] {
+            let expected = (exit_status, "15.00".to_owned(), "35.00".to_owned());
+            assert_eq!(market.settle_files(&files).await, expected, "{files}");
+        }
     }
 }
 

@@ -248,6 +248,27 @@ async fn lost_stall_without_a_file_is_accepted_once_for_all_later_commands() {
     assert!(festival.run_settle("").await.expect_text(0).contains(&format!("LOST stall {lost_id}")));
 }
 
+/// Bug 1810.
+#[tokio::test]
+async fn standby_of_a_lost_stall_stops_the_settlement_until_it_is_declared_lost() {
+    let festival = Festival::start().await;
+    let standby = festival.network.start_phone("Sam").await;
+    let status = standby.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    // The sale is final, so a checkpoint covers the earlier join.
+    festival.serve_new_customer("Ada", &festival.ticket["ticket"], "10").await;
+    festival.save_statement("noon").await;
+    let [group_id, key] = ["group_id", "key"].map(|field| status[field].as_str().unwrap());
+    let text = festival.run_settle(&format!("--lost-stall {group_id}")).await.expect_text(3);
+    assert!(text.contains("device \"Sam\"") && text.contains(&format!("--lost-device {key}")), "{text}");
+
+    let output = festival.run_settle(&format!("--lost-device {}", festival.operator.issuer)).await;
+    assert!(output.stderr.contains("is ignored"), "{output:?}");
+    output.expect_text(3);
+    for options in [&format!("--lost-device {key}"), ""] {
+        assert!(festival.run_settle(options).await.expect_text(0).contains(&format!("LOST device {key}")));
+    }
+}
+
 /// Bug 814.
 #[tokio::test]
 async fn attribute_files_of_macos_are_skipped_and_a_statement_with_such_a_name_is_not() {

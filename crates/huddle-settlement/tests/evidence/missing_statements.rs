@@ -347,9 +347,9 @@ fn answer_of_former_staff_does_not_replace_that_of_the_till() {
     assert!(!settle_files(&[&export_answer(&stall, staff, Attestation::default())], &lost_terms).are_leftovers_final);
 }
 
-/// Bug 1473.
+/// Bugs 1473 and 1810. Former staff keep the vendor's secret key.
 #[test]
-fn standby_must_answer_because_it_may_have_a_failover_stall() {
+fn current_and_former_staff_must_answer_because_they_may_have_another_stall() {
     for has_left in [false, true] {
         let mut stall = open_stall(0);
         let standby = stall.join_by_invite();
@@ -357,18 +357,46 @@ fn standby_must_answer_because_it_may_have_a_failover_stall() {
             stall.submit_operation(standby, Operation::Leave).unwrap();
         }
         close_group(&mut stall, FOUNDER);
-        let till_file = export_answer(&stall, FOUNDER, attest_challenge(CHALLENGE));
-        assert_eq!(settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final, has_left);
+        let [till_file, standby_file] =
+            [FOUNDER, standby].map(|id| export_answer(&stall, id, attest_challenge(CHALLENGE)));
+        assert!(!settle_files(&[&till_file], &create_challenge_terms()).are_leftovers_final);
+        assert!(settle_files(&[&till_file, &standby_file], &create_challenge_terms()).are_leftovers_final);
     }
 }
 
+/// Bug 1810.
 #[test]
-#[should_panic(expected = "bug 1810")]
 fn standby_of_a_lost_stall_must_answer() {
     let mut stall = open_stall(0);
-    stall.join_by_invite();
-    let till_file = export_statement(&mut stall, FOUNDER);
-    assert_eq!(till_file.list_standby_keys().len(), 1);
+    let standby = stall.join_by_invite();
+    let (till_file, key) = (export_statement(&mut stall, FOUNDER), stall.get_account(standby).key);
     let terms = Terms { lost_groups: [*till_file.group()].into(), ..create_challenge_terms() };
-    assert!(!settle_files(&[&till_file], &terms).are_leftovers_final, "bug 1810");
+    let settlement = settle_files(&[&till_file], &terms);
+    assert!(!settlement.are_leftovers_final);
+    assert_eq!(Vec::from_iter(settlement.stale_sources[0].unanswered_devices.keys()), [&key]);
+    let standby_file = export_answer(&stall, standby, attest_challenge(CHALLENGE));
+    assert!(settle_files(&[&till_file, &standby_file], &terms).are_leftovers_final);
+
+    let terms = Terms { blocked_tickets: [issue_ticket(0, 50).ticket.key].into(), ..terms };
+    assert_eq!(compute_leftover(&[&till_file], &terms), Ok((50, vec![SourceId::Vendor(terms.vendors[0].key)])));
+    let terms = Terms { lost_devices: [key, derive_operator_key().get_public_key()].into(), ..terms };
+    assert_eq!(compute_leftover(&[&till_file], &terms), Ok((50, vec![])));
+    let settlement = settle_files(&[&till_file], &terms);
+    assert_eq!((settlement.are_leftovers_final, settlement.lost_devices), (true, vec![key]));
+}
+
+/// Bug 1810.
+#[test]
+fn each_staff_device_answers_or_is_declared_lost_and_no_customer_does() {
+    let mut stall = open_stall(0);
+    let staff = [(); 3].map(|()| stall.join_by_invite());
+    export_early_files(&mut stall);
+    close_group(&mut stall, FOUNDER);
+    let till_file = export_answer(&stall, FOUNDER, attest_challenge(CHALLENGE));
+    let mut terms = create_challenge_terms();
+    for id in staff {
+        assert!(!settle_files(&[&till_file], &terms).are_leftovers_final);
+        terms.lost_devices.insert(stall.get_account(id).key);
+    }
+    assert!(settle_files(&[&till_file], &terms).are_leftovers_final);
 }

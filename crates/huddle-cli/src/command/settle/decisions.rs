@@ -1,4 +1,4 @@
-//! The file in which the operator's commands record the blocked tickets and the lost stalls.
+//! The file in which the operator's commands record the blocked tickets and the lost stalls and devices.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ const HEADER: [&str; 2] = ["decision", "id"];
 const BLOCKED_TICKET: &str = "blocked_ticket";
 const BULK_BLOCK: &str = "bulk_blocked_ticket";
 const LOST_STALL: &str = "lost_stall";
+const LOST_DEVICE: &str = "lost_device";
 
 #[derive(Default)]
 pub struct Decisions {
@@ -22,11 +23,12 @@ pub struct Decisions {
     /// In the order of their addition, on which the segments of a block list depend.
     pub bulk_blocks: Vec<PublicKey>,
     pub lost_stalls: BTreeSet<GroupId>,
+    pub lost_devices: BTreeSet<PublicKey>,
 }
 
 #[derive(clap::Args)]
 pub struct DecisionsOption {
-    /// The CSV file that records blocked tickets and lost stalls [default: huddle-decisions.csv beside --key, or for
+    /// The CSV file that records blocked tickets and lost stalls and devices [default: huddle-decisions.csv beside --key, or for
     /// `huddle settle` beside the first --tickets]
     #[arg(long = "decisions", env = "HUDDLE_DECISIONS_FILE", value_name = "FILE")]
     decisions_file: Option<PathBuf>,
@@ -58,8 +60,8 @@ impl DecisionFile {
         }
         read_sheet(&self.0, "decision", |sheet| {
             let parse_kind = |text: &str| {
-                let kind = [BLOCKED_TICKET, BULK_BLOCK, LOST_STALL].into_iter().find(|&kind| kind == text);
-                kind.ok_or_else(|| format!("expected {BLOCKED_TICKET}, {BULK_BLOCK} or {LOST_STALL}"))
+                let kind = [BLOCKED_TICKET, BULK_BLOCK, LOST_STALL, LOST_DEVICE].into_iter().find(|&kind| kind == text);
+                kind.ok_or_else(|| format!("expected {BLOCKED_TICKET}, {BULK_BLOCK}, {LOST_STALL} or {LOST_DEVICE}"))
             };
             let (kinds, ids) =
                 (sheet.parse_column("decision", parse_kind)?, sheet.parse_column("id", parse_id::<GroupId>)?);
@@ -68,6 +70,7 @@ impl DecisionFile {
                 decisions.blocked_tickets.extend((kind == BLOCKED_TICKET).then_some(PublicKey(id.0)));
                 decisions.bulk_blocks.extend((kind == BULK_BLOCK).then_some(PublicKey(id.0)));
                 decisions.lost_stalls.extend((kind == LOST_STALL).then_some(id));
+                decisions.lost_devices.extend((kind == LOST_DEVICE).then_some(PublicKey(id.0)));
             }
             Ok(decisions)
         })
@@ -91,6 +94,7 @@ impl DecisionFile {
         decisions.bulk_blocks.extend(added.bulk_blocks.into_iter().filter(|&key| bulk_keys.insert(key)));
         decisions.blocked_tickets.extend(added.blocked_tickets);
         decisions.lost_stalls.extend(added.lost_stalls);
+        decisions.lost_devices.extend(added.lost_devices);
         if decisions.iter_rows().count() > recorded_count {
             let rows = decisions.iter_rows().map(|(decision, id)| [decision.to_owned(), hex::encode(id)]);
             write_file(&self.0, encode_sheet(&HEADER, rows))?;
@@ -103,28 +107,42 @@ impl Decisions {
     fn iter_rows(&self) -> impl Iterator<Item = (&str, [u8; 32])> {
         (self.blocked_tickets.iter().map(|key| (BLOCKED_TICKET, key.0)))
             .chain(self.lost_stalls.iter().map(|id| (LOST_STALL, id.0)))
+            .chain(self.lost_devices.iter().map(|key| (LOST_DEVICE, key.0)))
             .chain(self.bulk_blocks.iter().map(|key| (BULK_BLOCK, key.0)))
     }
 }
 
 #[derive(clap::Args)]
-pub struct LostStallOption {
+pub struct LossOptions {
     /// A stall that no staff device has any more: the files that you have of it, if any, count as all of its sales. The
     /// decision is recorded for later commands; may be repeated
     #[arg(long = "lost-stall", value_name = "GROUP_ID", value_parser = parse_id::<GroupId>)]
     pub lost_stalls: Vec<GroupId>,
+    /// A staff device that cannot save a statement: it need not answer, and sales at a stall that only it knows stay on
+    /// their tickets. The decision is recorded for later commands; may be repeated
+    #[arg(long = "lost-device", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
+    pub lost_devices: Vec<PublicKey>,
 }
 
-impl LostStallOption {
-    /// Records those of the option's stalls that are among `applied_stalls`, and warns of the others.
-    pub fn record_stalls(&self, applied_stalls: &[GroupId], file: &DecisionFile) {
+impl LossOptions {
+    pub fn is_empty(&self) -> bool {
+        self.lost_stalls.is_empty() && self.lost_devices.is_empty()
+    }
+
+    /// Records the stalls among `applied_stalls` and the devices among `applied_devices`, and warns of the others.
+    pub fn record_losses(&self, applied_stalls: &[GroupId], applied_devices: &[PublicKey], file: &DecisionFile) {
         let (lost_stalls, unknown): (BTreeSet<_>, _) =
             self.lost_stalls.iter().partition(|id| applied_stalls.contains(id));
         for id in unknown {
             eprintln!("warning: --lost-stall {id} is ignored, because no statement and no --stalls file names it");
         }
-        if !lost_stalls.is_empty() {
-            file.record_decisions(Decisions { lost_stalls, ..Decisions::default() });
+        let (lost_devices, unknown): (BTreeSet<_>, _) =
+            self.lost_devices.iter().partition(|key| applied_devices.contains(key));
+        for key in unknown {
+            eprintln!("warning: --lost-device {key} is ignored, because no statement names it as staff");
+        }
+        if !lost_stalls.is_empty() || !lost_devices.is_empty() {
+            file.record_decisions(Decisions { lost_stalls, lost_devices, ..Decisions::default() });
         }
     }
 }

@@ -10,7 +10,7 @@ use huddle_types::{AccountId, Challenge, DirectVerifier, GroupId, ListedTicket, 
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::columns::InputColumns;
-use super::decisions::{DecisionFile, DecisionsOption, LostStallOption};
+use super::decisions::{DecisionFile, DecisionsOption, LossOptions};
 use super::{RefusedFile, Report};
 use crate::command::files::{EncodingOption, read_sheet};
 use crate::command::gate::{check_not_batch, is_empty_journal};
@@ -46,7 +46,7 @@ pub struct SettlementInputs {
     #[arg(long, value_name = "TEXT", requires = "vendors")]
     challenge: Option<Challenge>,
     #[command(flatten)]
-    lost: LostStallOption,
+    lost: LossOptions,
     #[command(flatten)]
     decisions: DecisionsOption,
     #[command(flatten)]
@@ -54,7 +54,7 @@ pub struct SettlementInputs {
 }
 
 impl SettlementInputs {
-    /// Verifies the statements, settles them and records the lost stalls.
+    /// Verifies the statements, settles them and records the lost stalls and devices.
     pub fn compute_report(&self) -> Result<Report> {
         let mut columns = InputColumns::default();
         let (terms, (paths, unreadable)) = (self.read_terms(&mut columns)?, find_statement_files(&self.statements)?);
@@ -73,7 +73,7 @@ impl SettlementInputs {
             }
         }
         if let Some(file) = self.select_decision_file() {
-            self.lost.record_stalls(&settlement.lost_stalls, &file);
+            self.lost.record_losses(&settlement.lost_stalls, &settlement.lost_devices, &file);
         }
         progress_bar.finish_and_clear();
         Ok(Report { settlement, refused_files, terms, columns })
@@ -85,13 +85,14 @@ impl SettlementInputs {
     }
 
     fn read_terms(&self, columns: &mut InputColumns) -> Result<Terms> {
-        if let Some(path) = self.decisions.get_path().filter(|_| self.lost.lost_stalls.is_empty()) {
+        if let Some(path) = self.decisions.get_path().filter(|_| self.lost.is_empty()) {
             path.metadata().with_context(|| format!("cannot read --decisions {}", path.display()))?;
         }
         let decisions = self.select_decision_file().map(|file| file.read_decisions()).transpose()?.unwrap_or_default();
         let mut terms = Terms {
             issuer: self.issuer,
             lost_groups: decisions.lost_stalls.into_iter().chain(self.lost.lost_stalls.iter().copied()).collect(),
+            lost_devices: decisions.lost_devices.into_iter().chain(self.lost.lost_devices.iter().copied()).collect(),
             blocked_tickets: decisions.blocked_tickets.into_iter().chain(decisions.bulk_blocks).collect(),
             challenge: self.challenge,
             ..Terms::default()

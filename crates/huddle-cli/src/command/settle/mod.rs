@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use self::columns::InputColumns;
 use self::inputs::SettlementInputs;
-use self::staleness::{describe_lost_stall, describe_stale_source};
+use self::staleness::{describe_lost_device, describe_lost_stall, describe_stale_source};
 use super::context::Context;
 use super::files::{check_absent, sync_parent_directory, write_file};
 use super::format::{format_account, format_table};
@@ -158,7 +158,8 @@ impl Report {
             .iter()
             .filter_map(|book| book.sum_held_tickets(|hold| hold == TicketHold::Blocked));
         let notices = (blocked.map(|tickets| format!("BLOCKED by your decision, with no replacement: {tickets}")))
-            .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall));
+            .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall))
+            .chain(self.settlement.lost_devices.iter().map(describe_lost_device));
         refusals.chain(reasons).chain(notices).collect()
     }
 }

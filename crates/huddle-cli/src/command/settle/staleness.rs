@@ -1,7 +1,7 @@
 //! Describes how old the operator's files are.
 
 use huddle_settlement::StaleSource;
-use huddle_types::{GroupId, TimestampMs};
+use huddle_types::{GroupId, PublicKey, TimestampMs};
 use jiff::{SignedDuration, Timestamp};
 
 use crate::spreadsheet::format_time;
@@ -14,6 +14,10 @@ pub fn format_age(time_ms: TimestampMs) -> String {
 
 pub fn describe_stale_source(source: &StaleSource) -> String {
     format!("{source}; known until {}", format_age(source.known_until_ms))
+}
+
+pub fn describe_lost_device(key: &PublicKey) -> String {
+    format!("LOST device {key}, by your decision: sales at a stall that only it knows are not deducted from any ticket")
 }
 
 pub fn describe_lost_stall(group: &GroupId) -> String {
