@@ -17,6 +17,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Radio and dissemination
 
 - [Dozens of groups on one channel](shared-channel.md)
+- [A channel that many large groups fill](crowded-channel.md)
 - [One airtime scheduler](airtime-scheduler.md)
 - [Channel estimation](channel-estimation.md)
 - [Recovery without congestion collapse](congestion-collapse.md)
@@ -34,6 +35,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Latency and cost
 
+- [Where the time goes](where-the-time-goes.md)
 - [Latency under churn](peak-latency.md)
 - [From a join or wake to the first final payment](arrivals.md)
 - [The backlog after a heal or a mass return](backlog-after-outages.md)
@@ -114,3 +116,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Check of the wallet, and of payments with a join or a wake](check-of-wallet-joins-and-wakes.md)
 - [Check of till failover, payouts and quorum loss](check-of-failover-and-payouts.md)
 - [Review of the tests that payouts, failover and the radio work changed](review-of-operator-and-radio-tests.md)
+- [Check of deferred suspension and crowded channels](check-of-crowded-channels.md)
+- [Check of kitties and till failover, in the wallet and in Kotlin](check-of-kitties-and-failover-in-wallet-and-kotlin.md)
+- [Review of the tests that the congestion and browser work changed](review-of-congestion-and-browser-tests.md)
+- [Tests of the situations that have broken similar systems](known-traps.md)

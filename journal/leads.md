@@ -4,22 +4,21 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- Two orders of one amount without a price code count as one on the wallet's purchase card, with codes whose customers join (241).
-- A confirmation of a copy stays valid if its sender loses its store and does not answer the recheck. The quota does not recheck (1062).
-- A member of only a revived kitty sees its debts as final, although the continuation declined or withdrew a share.
-- If a restored store signs other entries with the same nonces, its neighbors' provisional views keep the first ones until the ledger decides.
-- A share does not name its query, so a duplicate that is over 400 ms late can hide a refund until the next refresh (the rest of 1425).
-- A standby that missed a block list accepts those tickets at its failover stall. One that was paused while the till closed the stall opens a failover stall, and sells. `gate sell` sells a ticket that `--add-unsold` has blocked.
+- A phone that is killed just after it shows another member's pending entries can lack the last ones after its restart.
+- A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
+- Each failover stall numbers its orders from 000, so a vendor's list can have two recent orders of one number.
+- A restored joiner orders from the genesis roster before it checks its invite's pin (see bug 1771).
 
 ## Hangs and refusals
 
-- `camp` has 18 to 36 false suspensions while its 40 groups form at once, and when all sleepers wake (perhaps 1500).
+- The first suspended voter to restart in an idle kitty needs 2.5 to 10 s for its first payment. On a crowded channel, killed voters return a quarter later than before deferred suspension.
+- After heavy loss on a crowded channel, turns grow to 1,600 bytes, and recovery takes about 50 s.
+- A pending purchase under a `--with-ledger` code does not give `stay_near_stall`.
 - In 2 of 6 shortened runs of `dishonest`, the group collapsed for 20 s when the double-spenders started, with a p99 of 80 s.
-- A newcomer in `queue` and `peak` stalls after it installs its checkpoint. In `peak` a held segment did not decode, and a second checkpoint followed.
 - Syncs of 200 ms double a quiet group's events. UDP multicast has no filter for other groups' frames, as the emulator has.
-- A purchase that exceeds the customer's funds waits for a silent till instead of being refused. A payout names an overpaid ticket as `OVERPAID ""`.
+- A purchase that exceeds the customer's funds waits for a silent till instead of being refused.
 - A customer that returns to an idle stall after its deadline stays `unanswered` until a wake, a scan or a restart. If a closed stall lacks its quorum, a missing result or refund waits for settlement.
-- `delete` of a visited stall only hides it. The wallet's home screen and a node's start read every visited stall.
+- `delete` of a visited stall only hides it. The wallet's home screen lists every visited stall, and a node's start reads every purchase.
 - 500,000 sales with long memos exceed the 256 MiB of a proof file. A restart loses a partial fetch of the sales index. A closed stall's staff send a beacon every 4 to 8 s for good.
 - A member that has left must join again to decline a share.
 - A group that is suddenly short of CPU nearly stalls for about 10 s. Behind an access point, a probe train may overflow its buffer.
@@ -55,10 +54,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Tests
 
-- `audit/stall.py` runs only customers with a ledger. The device simulation has no top-ups, collector or channel faults, and never sets `is_new_id`, as the wallet does.
-- Bug 1426 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1425 and 1470 to 1475 never ran against the unfixed code. No Kotlin test calls `exportStatement`, `blockTicket` or `storeBlockList`.
-- [The review](review-of-operator-and-radio-tests.md) lists three exemptions of oracles that are wider than needed.
-- A browser test timed out once at a load average near 100, probably because `wake` had given up before the refund arrived (604).
+- The device simulation's random steps have no collector, block list, quota, channel fault or cancelled pending expense. Its `debts` and `failover` oracles have no seeded bug. No site run tests failover.
+- Bugs 1751, 1752, 1754 to 1758 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1470 to 1475, 1660 and 1661 never ran against the unfixed code.
+- `money/vendors.rs`, `money/roles.rs` and `node/customers.rs` each have a test that a till's pause of 1.5 s can turn into a failover, as in bug 1690.
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.
