@@ -81,10 +81,9 @@ fn id_that_an_imported_key_has_paid_is_not_paid_again_after_a_redirect_of_the_fi
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
+/// Bug 1773. A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
 #[test]
-#[should_panic(expected = "bug 1773")]
 fn request_that_is_signed_during_the_dissolution_gets_a_result_from_three_of_four_voters() {
     let violations = run_seed(104_028_344).violations;
-    assert!(violations.get("convergence").is_none_or(|message| !message.contains("after the dissolution")), "bug 1773");
+    assert!(violations.is_empty(), "{violations:?}");
 }

@@ -316,9 +316,11 @@ impl Till {
         }
     }
 
-    /// Forgets the requests that were dropped, or ordered without an effect.
+    /// Forgets the requests that were dropped, or ordered without an effect. A dissolution drops all: their results need their
+    /// terms, which a customer sends again only to voters that report the sale as unknown.
     pub fn remove_dropped_requests(&mut self, now: Instant, ledger: &Ledger, has_unordered_payload: bool) {
         self.pending.retain(|_, sale| match sale.event {
+            _ if ledger.is_dissolved() => false,
             Some(event) => has_unordered_payload && is_event_live(ledger, event),
             None => now - sale.seen_at < UNCARRIED_TIMEOUT,
         });

@@ -590,6 +590,25 @@ fn dissolved_stall_says_that_a_lost_request_is_never_ordered() {
     }
 }
 
+/// Bug 1773: a voter that held the request at the dissolution neither answered its polls nor reported it as unknown.
+#[test]
+fn request_that_races_the_dissolution_gets_a_prompt_result() {
+    let get_result = |step_count| {
+        let mut stall = Stall::open(4);
+        let request = stall.sign_request(&issue_ticket(0), 0, 0, 100);
+        let network = &mut stall.network;
+        network.devices[0].engine.submit(network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
+        stall.run_for(STEP * step_count);
+        stall.submit_request(&request);
+        let submitted_at = stall.network.now;
+        let result = stall.wait_for_result();
+        let delay = stall.network.now - submitted_at;
+        assert!(delay < Duration::from_secs(5), "{delay:?} for a request {step_count} steps after the dissolve");
+        result
+    };
+    assert!(Vec::from_iter((0..12).map(get_result)).contains(&SaleResult::NeverOrdered));
+}
+
 /// Dissolves a stall of four, and then sends `request` while the shares of two voters are lost.
 fn dissolve_and_drop_first_shares(stall: &mut Stall, request: &SaleRequest) {
     stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {}).unwrap();
