@@ -11,6 +11,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Hangs and refusals
 
+- Once, a sole till did not answer a collector for 4 s, just after repeated kills ([the check](promise-check.md)).
 - The first suspended voter to restart in an idle kitty needs 2.5 to 10 s for its first payment. On a crowded channel, killed voters return a quarter later than before deferred suspension.
 - After heavy loss on a crowded channel, turns grow to 1,600 bytes, and recovery takes about 50 s.
 - A pending purchase under a `--with-ledger` code does not give `stay_near_stall`.

@@ -89,3 +89,9 @@ At seed 1758 the mutation `pay_both_attempts` was missed, because it chose a cus
 
 This file at 521859ec has the earlier runs, their 15 findings, and reviews of changed fault tests. The worst findings were false confirmations after a disk loss,
 which led to [entry tags](submission-identity.md), and an upgrade that reordered final entries.
+
+## After the fixes of bugs 1772, 1773, 1810 and 1811
+
+The same nine runs, from seed 1900, on a99051fa without the exemption of bug 1750. The load average was up to 130. **Eight passed, and the stall with one device failed `check_payouts`.**
+About a second after repeated kills, `collect --idle-timeout=4` heard no stall and exited with 3. So the first `payout` had no file, and the later ones no journal, and all three refused with those reasons.
+No amount was wrong, and the later collections succeeded. Why the till did not answer is not traced, and the run was not repeated.

@@ -87,3 +87,12 @@ fn request_that_is_signed_during_the_dissolution_gets_a_result_from_three_of_fou
     let violations = run_seed(104_028_344).violations;
     assert!(violations.is_empty(), "{violations:?}");
 }
+
+/// A change to the protocol or to the simulation redraws these seeds. `journal/bugs/` has the sequences.
+#[test]
+#[should_panic(expected = "bug 1595")]
+fn devices_converge_after_lost_stores_and_clock_steps() {
+    let seeds = [105_006_168, 105_008_727, 105_009_451, 105_009_608];
+    let stuck_seeds = Vec::from_iter(seeds.into_iter().filter(|&seed| !run_seed(seed).violations.is_empty()));
+    assert!(stuck_seeds.is_empty(), "bug 1595: the seeds {stuck_seeds:?} do not converge");
+}

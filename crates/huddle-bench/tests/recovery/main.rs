@@ -2,6 +2,7 @@
 
 mod airtime;
 mod backfill;
+mod benchmark_misses;
 mod bridges;
 mod campaign;
 mod catch_up;
