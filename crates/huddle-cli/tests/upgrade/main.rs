@@ -5,6 +5,7 @@ mod archives;
 #[path = "../common/mod.rs"]
 mod common;
 mod golden;
+mod running;
 
 use std::collections::BTreeSet;
 use std::path::Path;

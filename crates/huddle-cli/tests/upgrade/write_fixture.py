@@ -344,7 +344,7 @@ def record_group(node: Node, group_id: str) -> list[dict[str, Any]]:
     def record_line(line: str, suffix: str = " --json") -> dict[str, Any]:
         return record_command(node, f"{line} --group {group_id}{suffix}")
 
-    lines = ["status", "balance --timeout 0", "members", "pending", "requests", "stall sales", "proofs"]
+    lines = ["status", "balance --timeout 0", "members", "pending", "requests", "stall sales", "proofs", "debts"]
     lines += ["history --limit 1000", "history --all --limit 1000", "export", "export --all"]
     records = [record_line(line) for line in lines] + [record_line("export", "")]
     outputs = {line: record["output"] for line, record in zip(lines, records, strict=False)}
@@ -369,7 +369,7 @@ def write_golden(fixture_path: str) -> None:
     golden = {}
     for path in sorted(Path().glob("*/identity.key")):
         node = Node(path.parent.name, start_radio())
-        lines = ["ticket list", "ticket proofs", f"ticket evidence --output {node.name}.evidence"]
+        lines = ["ticket list", "purchases", "ticket proofs", f"ticket evidence --output {node.name}.evidence"]
         records = [record_command(node, f"{line} --json") for line in lines]
         for group in node.run_json("groups")["groups"]:
             records += record_group(node, group["group_id"])
@@ -388,14 +388,17 @@ def filter_entry(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     return entry
 
 
-if __name__ == "__main__":
+def write_archive(write_files: Callable[[], None]) -> None:
+    """Runs `write_files` in an empty directory, which becomes the archive at OUTPUT_PATH."""
     with tempfile.TemporaryDirectory() as directory, PROCESSES:
         os.chdir(directory)
-        if FIXTURE_PATHS:
-            write_golden(FIXTURE_PATHS[0])
-        elif "--restored" in sys.argv:
-            write_restored_customer()
-        else:
-            write_fixture()
+        write_files()
         with tarfile.open(OUTPUT_PATH, "w:xz") as archive:
             archive.add(".", filter=filter_entry)
+
+
+if __name__ == "__main__":
+    if FIXTURE_PATHS:
+        write_archive(lambda: write_golden(FIXTURE_PATHS[0]))
+    else:
+        write_archive(write_restored_customer if "--restored" in sys.argv else write_fixture)
