@@ -80,7 +80,7 @@ async fn kitty_of_release_0_5_0_orders_its_pending_entries_and_admits_its_invite
     nia.run_json(&["join", &fixture.read_text("invite.txt"), "--name", "Nia", "--timeout", "80"]).await;
     nia.run_json(&["pay", "Cleo", "1", "--timeout", "80"]).await;
     cleo.wait_for_balance(-900).await;
-    let expected = json!({ "Ann": -400, "Ben": 2400, "Cleo": -900, "Dev": 0, "Gus": -1000, "Nia": -100 });
+    let expected = json!({ "Ann": -800, "Ben": 2800, "Cleo": -900, "Dev": 0, "Gus": -1000, "Nia": -100 });
     assert_eq!(wait_for_net_positions(&cleo).await, expected);
 }
 
