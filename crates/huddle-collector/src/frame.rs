@@ -26,6 +26,11 @@ pub fn issue_identity(seed: KeySeed, issuer: &SecretKey) -> CollectorIdentity {
     CollectorIdentity { grant: CollectorGrant::sign(derive_exchange_key(seed.0), issuer), seed }
 }
 
+/// Returns whether the secret of `identity` is that of its granted key.
+pub fn has_granted_secret(identity: &CollectorIdentity) -> bool {
+    derive_exchange_key(identity.seed.0) == identity.grant.key
+}
+
 pub(crate) fn derive_exchange_key(seed: [u8; 32]) -> ExchangeKey {
     ExchangeKey(PublicKey::from(&StaticSecret::from(seed)).to_bytes())
 }

@@ -15,6 +15,6 @@ mod visit;
 
 pub use call::{Inventory, Request, Response, StallSummary};
 pub use collector::Collector;
-pub use frame::{is_collection_frame, issue_identity};
+pub use frame::{has_granted_secret, is_collection_frame, issue_identity};
 pub use server::{Call, CallId, Server};
 pub use visit::Report;

@@ -10,8 +10,10 @@ use crate::transfer::{Reassembly, iter_chunks};
 use crate::{Request, Response};
 
 const MAX_SESSIONS: usize = 4;
-/// Anyone can replay a hello, so this bounds the offers and the signature checks.
+/// Anyone can replay a hello, so these bound the offers and the signature checks. The interval applies to each source, so
+/// that one station cannot use up a collector's offers.
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_OFFERS_PER_INTERVAL: usize = 8;
 const MAX_REQUEST_BYTES: u32 = 1 << 20;
 
 /// Identifies a [`Call`].
@@ -52,13 +54,14 @@ pub struct Server {
     seed: Hash,
     max_payload_bytes: usize,
     sessions: Vec<Session>,
-    next_offer_time: Instant,
+    /// The source and the time of each hello that was answered or checked within [`MIN_OFFER_INTERVAL`].
+    recent_offers: Vec<(PeerId, Instant)>,
 }
 
 impl Server {
     /// `seed` must come from a cryptographic random number generator.
     pub fn new(seed: [u8; 32], max_payload_bytes: usize) -> Self {
-        Self { seed: Hash(seed), max_payload_bytes, sessions: Vec::new(), next_offer_time: Instant::default() }
+        Self { seed: Hash(seed), max_payload_bytes, sessions: Vec::new(), recent_offers: Vec::new() }
     }
 
     /// Handles a frame from `source`. `is_own_issuer` tells whether this device is staff of a stall with that issuer.
@@ -70,7 +73,7 @@ impl Server {
         verifier: &dyn Verifier,
     ) -> (Vec<Transmit>, Option<Call>) {
         match Frame::decode(payload) {
-            Some(Frame::Hello(hello)) if now >= self.next_offer_time && is_own_issuer(&hello.grant.issuer) => {
+            Some(Frame::Hello(hello)) if self.may_offer(now, source) && is_own_issuer(&hello.grant.issuer) => {
                 (Vec::from_iter(self.offer_session(now, source, hello, verifier)), None)
             }
             Some(Frame::Sealed { session, ciphertext }) => (self.sessions.iter_mut())
@@ -79,6 +82,11 @@ impl Server {
                 .unwrap_or_default(),
             _ => Default::default(),
         }
+    }
+
+    fn may_offer(&mut self, now: Instant, source: PeerId) -> bool {
+        self.recent_offers.retain(|&(_, time)| now < time + MIN_OFFER_INTERVAL);
+        self.recent_offers.len() < MAX_OFFERS_PER_INTERVAL && self.recent_offers.iter().all(|&(each, _)| each != source)
     }
 
     fn offer_session(
@@ -93,7 +101,7 @@ impl Server {
         if known.and_then(|session| session.polled_at).is_some_and(|time| now < time + HELLO_INTERVAL) {
             return None;
         }
-        self.next_offer_time = now + MIN_OFFER_INTERVAL;
+        self.recent_offers.push((source, now));
         if let Some(&Session { ephemeral_key, .. }) = known {
             return Some(Frame::Offer { nonce, ephemeral_key }.to_transmit(destination));
         }

@@ -2,12 +2,13 @@
 
 mod register;
 
+use std::cell::Cell;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use huddle_collector::{Collector, Report, is_collection_frame};
+use huddle_collector::{Collector, Report, has_granted_secret, is_collection_frame};
 use huddle_node::TransportConfig;
 use huddle_node::transport::NextRead;
 use huddle_types::{BlockList, Challenge, CollectorIdentity, GroupId, Instant, Medium, Transmit};
@@ -31,7 +32,7 @@ const MAX_QUEUED_FRAMES: usize = 4096;
 #[command(after_help = "Examples:\n  \
     huddle collect huddle-collector:... --output statements --vendors vendors.csv --blocks blocks.bin\n  \
     huddle collect - --output statements --challenge huddle-challenge:... --idle-timeout 600 < collector.txt\n\n\
-    Ctrl-C ends it early. The exit status is 3 if no stall answered, or a device failed, lacks blocks or went out of range.")]
+    Ctrl-C ends it early. The exit status is 3 if no stall answered, a device failed, lacks blocks or went out of range, or an open stall has not answered --blocks.")]
 pub struct CollectCommand {
     /// The text from `huddle issuer collector`, or - to read it from standard input
     collector: String,
@@ -62,14 +63,18 @@ impl CollectCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let identity: CollectorIdentity =
             read_secret_argument(self.collector)?.parse().map_err(|error| build_error("invalid_argument", error))?;
+        let cause = "the collector's secret does not fit its grant; create another with `huddle issuer collector`";
+        ensure!(has_granted_secret(&identity), build_error("invalid_argument", cause));
         let issuer = identity.grant.issuer;
         let blocks = match &self.blocks_file {
             Some(path) => decode_block_list(path, &read_file(path)?, Some(issuer))?,
             None => BlockList::default(),
         };
-        let (vendors, challenge) =
-            (read_vendors(&self.vendors, Some(issuer))?, self.challenge.unwrap_or(Challenge(rand::random())));
-        let mut register = Register::open(self.output_directory, issuer, challenge)?;
+        let (vendors, challenge) = (
+            read_vendors(&self.vendors, Some(issuer))?,
+            self.challenge.unwrap_or(Challenge::from_nonce(rand::random())),
+        );
+        let mut register = Register::open(self.output_directory, issuer, challenge, &blocks)?;
         let broadcast_error =
             || build_error("invalid_argument", "--transport must broadcast frames of at least 150 bytes");
         ensure!(!matches!(self.transport, TransportConfig::Unicast { .. }), broadcast_error());
@@ -93,8 +98,8 @@ impl CollectCommand {
         let send_frames = |transmits: Vec<Transmit>| {
             transmits.iter().for_each(|each| _ = transport.send_frame(GroupId([0; 32]), each))
         };
-        let (start, mut signals) = (std::time::Instant::now(), StopSignals::install()?);
-        let read_clock = || Instant::default() + start.elapsed();
+        let (start, mut signals) = (Cell::new(std::time::Instant::now()), StopSignals::install()?);
+        let read_clock = || Instant::default() + start.get().elapsed();
         let (mut active_at, idle_timeout) = (read_clock(), Duration::from_secs(self.idle_timeout_s));
         while read_clock() < active_at + idle_timeout {
             send_frames(collector.handle_timeout(read_clock()));
@@ -106,7 +111,10 @@ impl CollectCommand {
                 send_frames(transmits);
                 match report {
                     Some(Report::Statement { file, missing_block_count }) => {
-                        register.add_statement(&file, missing_block_count)?
+                        // No device is polled meanwhile, so the clock stops.
+                        let paused_at = std::time::Instant::now();
+                        register.add_statement(&file, missing_block_count)?;
+                        start.set(start.get() + paused_at.elapsed());
                     }
                     Some(Report::Failure(reason)) => register.add_problem(format!("a device answered {reason:?}")),
                     None => {}

@@ -1,5 +1,6 @@
 //! The files that commands read and write.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -9,6 +10,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use encoding_rs::Encoding;
 use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
+use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
 use tempfile::{NamedTempFile, TempPath};
 
@@ -17,6 +19,25 @@ use crate::spreadsheet::Sheet;
 
 const LOCK_FILE_NAME: &str = ".huddle-output.lock";
 const MAX_SECRET_BYTES: u64 = 16 * 1024;
+
+/// What this process has renamed into place, so that any later error can name it.
+static COMMITTED_PATHS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+/// Makes a rename to `path` durable, and records it.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    COMMITTED_PATHS.lock().push(path.to_owned());
+    sync_directory_entry(path)
+}
+
+/// Says which files this process has written, or returns `None` if there is none.
+pub fn describe_committed_paths() -> Option<String> {
+    let paths = COMMITTED_PATHS.lock();
+    // The files of a temporary directory are gone.
+    let paths = BTreeSet::from_iter(paths.iter().filter(|path| path.exists()));
+    let mut parts = Vec::from_iter(paths.iter().take(3).map(|path| format!("{} is written", path.display())));
+    parts.extend((paths.len() > parts.len()).then(|| format!("and {} more", paths.len() - parts.len())));
+    (!parts.is_empty()).then(|| parts.join(", "))
+}
 
 pub fn read_file(path: &Path) -> Result<Vec<u8>> {
     let mut content = Vec::new();
@@ -106,14 +127,14 @@ pub fn check_absent(path: &Path) -> Result<()> {
 }
 
 /// Makes the directory entry of `path` durable.
-pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+fn sync_directory_entry(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Durably creates `directory` and its missing ancestors.
 pub fn create_directory(directory: &Path) -> Result<()> {
     let missing = Vec::from_iter(directory.ancestors().take_while(|path| path.file_name().is_some() && !path.exists()));
-    (std::fs::create_dir_all(directory).and_then(|()| missing.into_iter().try_for_each(sync_parent_directory)))
+    (std::fs::create_dir_all(directory).and_then(|()| missing.into_iter().try_for_each(sync_directory_entry)))
         .with_context(|| format!("cannot create {}", directory.display()))
 }
 
@@ -164,13 +185,30 @@ pub fn lock_parent_directory(path: &Path) -> Option<DirectoryLock> {
 impl<'a> OutputFile<'a> {
     /// Fails if `path` is a pipe, a device, a directory or a dangling link, because the rename would replace it.
     pub fn create(path: &'a Path) -> Result<Self> {
+        Self::create_with(path, |target_path| NamedTempFile::new_in(target_path.with_file_name(".")))
+    }
+
+    /// Writes and syncs `content` under a fixed temporary name, so that it replaces what a killed process has left there.
+    /// The caller must hold a lock that covers `path`.
+    pub fn stage_locked(path: &'a Path, content: &[u8]) -> Result<Self> {
+        let mut output = Self::create_with(path, |target_path| {
+            let name = format!(".{}.tmp", target_path.file_name().unwrap_or_default().display());
+            // If the file remains, its creation fails.
+            _ = std::fs::remove_file(target_path.with_file_name(&name));
+            tempfile::Builder::new().prefix(&name).rand_bytes(0).tempfile_in(target_path.with_file_name("."))
+        })?;
+        output.append_bytes(content)?;
+        output.file.as_file().sync_all().with_context(|| describe_write_error(path))?;
+        Ok(output)
+    }
+
+    fn create_with(path: &'a Path, create_file: impl FnOnce(&Path) -> io::Result<NamedTempFile>) -> Result<Self> {
         if path.symlink_metadata().is_ok() && !path.is_file() {
             let message = format!("{} exists and is not a regular file; choose another path", path.display());
             return Err(build_error("file_exists", message));
         }
         let target_path = resolve_file_link(path)?;
-        let file =
-            NamedTempFile::new_in(target_path.with_file_name(".")).with_context(|| describe_write_error(path))?;
+        let file = create_file(&target_path).with_context(|| describe_write_error(path))?;
         Ok(Self { path, target_path, file })
     }
 
@@ -178,13 +216,22 @@ impl<'a> OutputFile<'a> {
         self.file.write_all(bytes).with_context(|| describe_write_error(self.path))
     }
 
+    /// Returns the path of the content so far.
+    pub fn get_temporary_path(&self) -> &Path {
+        self.file.path()
+    }
+
     /// Durably replaces any file at the path.
     pub fn commit(self) -> Result<()> {
+        self.file.as_file().sync_all().with_context(|| describe_write_error(self.path))?;
+        self.rename_file()?
+    }
+
+    /// Renames the synced file into place. The outer error precedes the rename, and the inner one follows it.
+    pub fn rename_file(self) -> Result<Result<()>> {
         let Self { path, target_path, file } = self;
-        (file.as_file().sync_all())
-            .and_then(|()| Ok(file.persist(&target_path)?))
-            .and_then(|_| sync_parent_directory(&target_path))
-            .with_context(|| describe_write_error(path))
+        file.persist(&target_path).map_err(io::Error::from).with_context(|| describe_write_error(path))?;
+        Ok(sync_parent_directory(&target_path).with_context(|| format!("cannot sync {}", path.display())))
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariants: each ticket of a batch is unsold or has one row in the journal, and that row and its mark in the batch are durable
 //! before the ticket's secret is shown. So a journal that lacks a marked ticket is refused. The batch keeps the secrets of only the unsold tickets and of the latest sale.
+//! The journal's rename commits a sale, after both files are synced.
 //! A ticket is blocked as unsold only if it has the `closed` mark, and no sale takes such a ticket. So every copy of a closed batch marks all sales.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +14,14 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::context::Context;
-use super::files::{DirectoryLock, check_absent, is_header_only, lock_parent_directory, read_sheet, write_file};
+use super::files::{
+    DirectoryLock, OutputFile, check_absent, is_header_only, lock_parent_directory, read_sheet, write_file,
+};
 use super::format::{format_code, format_table};
 use super::issuer::SigningOptions;
 use super::membership::render_qr_code;
 use super::output::{Unsuccessful, build_error};
-use crate::spreadsheet::{Sheet, encode_sheet, escape_text, format_time, is_unambiguous_text};
+use crate::spreadsheet::{Sheet, encode_sheet, escape_text, format_time, is_same_name, is_unambiguous_text};
 
 /// Holds a [`TicketState`]. Only a batch has it.
 const STATE_COLUMN: &str = "gate_state";
@@ -84,12 +87,12 @@ impl BatchCommand {
             let bearer = BearerTicket::issue(currency.clone(), value, KeySeed(rand::random()), &key);
             BatchEntry { cashier: self.cashier.to_string(), text: bearer.to_string(), ticket: bearer.ticket }
         });
+        let rows = entries.map(|entry| entry.format_row(TicketState::Unsold));
+        let batch = OutputFile::stage_locked(&self.output_file, &encode_sheet(&BATCH_HEADER, rows))?;
         write_file(&self.journal_file, encode_sheet(&JOURNAL_HEADER, Vec::<Vec<String>>::new()))?;
-        check_absent(&self.output_file)?;
-        write_file(
-            &self.output_file,
-            encode_sheet(&BATCH_HEADER, entries.map(|entry| entry.format_row(TicketState::Unsold))),
-        )?;
+        // The batch's rename commits the command. Without it, the empty journal would only refuse a repetition.
+        (check_absent(&self.output_file).and_then(|()| batch.rename_file()))
+            .inspect_err(|_| _ = std::fs::remove_file(&self.journal_file))??;
         let total: i128 = values.iter().copied().map(i128::from).sum();
         let text = format!(
             "Issued {} in {} tickets to {}.",
@@ -250,9 +253,9 @@ impl Drawer {
     fn encode_journal(&self, entry: &BatchEntry, id: &str) -> Vec<u8> {
         let sold_at = format_time(jiff::Timestamp::now().as_millisecond().try_into().unwrap_or(0));
         let cells = [sold_at, id.to_owned()].into_iter().chain(entry.redact().format_cells());
-        let mut cells = BTreeMap::from_iter(JOURNAL_HEADER.into_iter().zip(cells));
-        let row =
-            Vec::from_iter(self.journal_rows[0].iter().map(|name| cells.remove(name.as_str()).unwrap_or_default()));
+        let cells = Vec::from_iter(JOURNAL_HEADER.into_iter().zip(cells));
+        let find_cell = |title: &String| Some(cells.iter().find(|(name, _)| is_same_name(title, name))?.1.clone());
+        let row = Vec::from_iter(self.journal_rows[0].iter().map(|title| find_cell(title).unwrap_or_default()));
         let escape_cells = |row: &Vec<String>| Vec::from_iter(row.iter().map(|cell| escape_text(cell)));
         encode_sheet(
             &escape_cells(&self.journal_rows[0]),
@@ -323,9 +326,10 @@ impl GateCommand {
                 let (entry, is_new) =
                     sell_ticket(&files, &amount, &escape_text(id.unwrap_or_default().as_str().trim()))?;
                 let (Ticket { key, value, .. }, text) = (entry.ticket, entry.text);
-                let image = if qr { render_qr_code(&text)? } else { String::new() };
                 let view = json!({ "ticket": text, "ticket_key": key, "amount": value, "is_new": is_new });
-                context.output.print_value(&view, image + &text)
+                (if qr { render_qr_code(&text) } else { Ok(String::new()) })
+                    .and_then(|image| context.output.print_value(&view, image + &text))
+                    .with_context(|| describe_recorded_sale(&key))
             }
             Self::Report { files, counted_amount } => report_drawer(context, &files, counted_amount.as_deref()),
             Self::Close { files, counted_amount } => close_batch(context, &files, &counted_amount),
@@ -348,14 +352,18 @@ fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str) -> Re
     );
     ensure!(counted == sold, build_error("invalid_argument", message));
     drawer.closed_keys = drawer.iter_unsold().map(|entry| entry.ticket.key).collect();
-    write_file(&files.batch_file, drawer.encode_batch(None))?;
+    OutputFile::stage_locked(&files.batch_file, &drawer.encode_batch(None))?.rename_file()??;
     let unsold_count = drawer.closed_keys.len();
     let text =
         format!("Closed {} with sales of {sold_text}. Unsold tickets: {unsold_count}.", files.batch_file.display());
     context.output.print_value(&json!({ "sold": sold, "unsold_count": unsold_count }), text)
 }
 
-/// Returns the sold ticket, and whether the journal lacked the sale `id`.
+fn describe_recorded_sale(key: &PublicKey) -> String {
+    format!("the sale is recorded; before the next one, repeat the command with --id {key} to print its ticket")
+}
+
+/// Returns the sold ticket, and whether the journal lacked the sale `id`. A sold ticket's key also identifies its sale.
 fn sell_ticket(
     GateFiles { batch_file, journal_file }: &GateFiles,
     amount: &str,
@@ -364,8 +372,10 @@ fn sell_ticket(
     let _lock = lock_drawer(journal_file)?;
     let drawer = Drawer::read(batch_file, journal_file)?;
     let value = parse_amount(drawer.get_currency(), amount)?;
-    let is_repeated =
-        |entry: &BatchEntry| !id.is_empty() && drawer.sales.get(&entry.ticket.key).is_some_and(|each| each == id);
+    let id_as_key = id.parse::<PublicKey>().ok();
+    let is_repeated = |BatchEntry { ticket: Ticket { key, .. }, .. }: &BatchEntry| {
+        drawer.sales.get(key).is_some_and(|each| !id.is_empty() && each == id || id_as_key == Some(*key))
+    };
     if let Some(entry) = drawer.entries.iter().find(|entry| is_repeated(entry)) {
         let (key, sold) = (entry.ticket.key, entry.ticket.currency.format_money(entry.ticket.value));
         ensure!(
@@ -376,7 +386,9 @@ fn sell_ticket(
             format!("sale {id:?} sold ticket {key}, whose secret a later sale has erased; the operator can reissue it");
         ensure!(entry.has_secret(), build_error("invalid_argument", cause));
         // A crash may have followed the journal's row.
-        write_file(batch_file, drawer.encode_batch(Some(&key)))?;
+        (OutputFile::stage_locked(batch_file, &drawer.encode_batch(Some(&key)))
+            .and_then(|batch| batch.rename_file()?))
+        .with_context(|| describe_recorded_sale(&key))?;
         return Ok((entry.clone(), false));
     }
     let iter_candidates = || drawer.iter_unsold().filter(|entry| entry.ticket.value == value);
@@ -389,8 +401,9 @@ fn sell_ticket(
         return Err(build_error("sold_out", message));
     };
     ensure!(entry.has_secret(), build_error("invalid_argument", "--batch is a copy without secrets"));
-    write_file(journal_file, drawer.encode_journal(entry, id))?;
-    write_file(batch_file, drawer.encode_batch(Some(&entry.ticket.key)))?;
+    let batch = OutputFile::stage_locked(batch_file, &drawer.encode_batch(Some(&entry.ticket.key)))?;
+    let journal_result = OutputFile::stage_locked(journal_file, &drawer.encode_journal(entry, id))?.rename_file()?;
+    journal_result.and_then(|()| batch.rename_file()?).with_context(|| describe_recorded_sale(&entry.ticket.key))?;
     Ok((entry.clone(), true))
 }
 

@@ -15,7 +15,7 @@ use super::context::Context;
 use super::files::{EncodingOption, check_absent, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{COPY_ONLY_LETTER, Row, Sheet, escape_text, is_unambiguous_text};
+use crate::spreadsheet::{COPY_ONLY_LETTER, Row, Sheet, check_text_size, escape_text, is_unambiguous_text};
 
 const AMOUNT_COLUMN: &str = "amount";
 
@@ -279,7 +279,9 @@ impl<'a> Issuer<'a> {
             let value = [self.currency.format_amount(amounts[index]), self.currency.code().to_owned()];
             copy_cells(row).into_iter().chain(value).chain(issue_row(index))
         });
-        write_file(output_file, sheet.encode_copy(&header, rows))?;
+        let content = sheet.encode_copy(&header, rows);
+        check_text_size(&content).map_err(|error| build_error("invalid_csv", format!("the output: {error}")))?;
+        write_file(output_file, content)?;
         let total: i128 = amounts.iter().copied().map(i128::from).sum();
         let text = format!(
             "Issued {} for {} rows to {}.",

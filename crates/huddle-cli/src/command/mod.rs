@@ -19,6 +19,7 @@ mod payment;
 mod payout;
 mod purchases;
 mod query;
+mod saved_files;
 mod service;
 mod settle;
 mod stall;

@@ -7,6 +7,8 @@ use std::process::ExitCode;
 use huddle_api::{ErrorBody, ErrorDetail};
 use serde::Serialize;
 
+use super::files::describe_committed_paths;
+
 #[derive(Clone, Copy, clap::Args)]
 pub struct Output {
     /// Print results and errors as JSON on standard output
@@ -33,9 +35,11 @@ impl Output {
         if let Some(&outcome) = error.downcast_ref::<Unsuccessful>() {
             return ExitCode::from(outcome as u8);
         }
+        let (mut body, committed_text) = (ErrorBody { error: describe_error(error) }, describe_committed_paths());
         let is_broken_pipe = error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe);
-        let body = ErrorBody { error: describe_error(error) };
-        if !is_broken_pipe && (!self.is_json || self.print_value(&body, "").is_err()) {
+        let is_silent = is_broken_pipe && committed_text.is_none();
+        body.error.message.extend(committed_text.map(|text| format!("; {text}")));
+        if !is_silent && (!self.is_json || self.print_value(&body, "").is_err()) {
             eprintln!("error: {}", body.error.message);
         }
         ExitCode::FAILURE

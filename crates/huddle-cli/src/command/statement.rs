@@ -1,27 +1,25 @@
 //! Commands that end a group or export its record.
 
-use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
 use huddle_engine::{Phase, Request, StatementView};
-use huddle_ledger::{
-    HistoryConflict, MAX_FILE_BYTES, Proof, ProofError, Receipt, VerifiedProof, VerifiedStatement, verify_proof_file,
-};
-use huddle_types::{Challenge, DirectVerifier, Hash, MemoizingVerifier, Verifier};
+use huddle_ledger::{Proof, Receipt, verify_proof_file};
+use huddle_types::{Challenge, DirectVerifier};
 use serde_json::json;
 
 use super::context::{Context, GroupContext};
 use super::debts::describe_debts;
-use super::files::{OutputFile, lock_parent_directory, read_file, write_file};
+use super::files::{OutputFile, lock_parent_directory};
 use super::format::{format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
 use super::query::fetch_balance;
+use super::saved_files::{check_export_replaceable, write_proof_file};
 use super::submission::{SubmitOptions, TimeoutOption};
 
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
@@ -52,107 +50,16 @@ impl StatementCommand {
         let balance = fetch_balance(&group, self.timeout).await?;
         let export_statement = async || group.client.answer_challenge(self.challenge).await;
         let view = self.timeout.poll_request(export_statement, |_| true).await?;
-        if let Some(path) = &self.output_file {
-            write_proof_file(path, &view.file)?;
+        if let Some(path) = &self.output_file
+            && let Some(copy_path) = write_proof_file(path, &view.file)?
+        {
+            eprintln!("The replaced statement has another answer to the operator, and is now {}.", copy_path.display());
         }
         if !view.is_closed && !balance.is_current {
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
         context.output.print_value(&view, describe_statement(&group, &view))
     }
-}
-
-/// Returns whether `new` continues the history of `old`, and has all of its accounts, sale requests and known stalls.
-fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
-    let collect_account_ids =
-        |statement: &VerifiedStatement| BTreeSet::from_iter(statement.list_accounts().iter().map(|account| account.id));
-    new.group() == old.group()
-        && (new.is_closed(), new.log().length()) >= (old.is_closed(), old.log().length())
-        && HistoryConflict::find(new, std::slice::from_ref(old)).is_none()
-        && collect_account_ids(new).is_superset(&collect_account_ids(old))
-        && new.list_proven_sales().is_superset(&old.list_proven_sales())
-        && old.get_known_stalls().is_none_or(|old| {
-            new.get_known_stalls().is_some_and(|new| old.stalls.iter().all(|stall| new.stalls.contains(stall)))
-        })
-}
-
-/// Returns whether `new` proves everything for which `old` was saved.
-fn covers_proof(new: &VerifiedProof, old: &VerifiedProof) -> bool {
-    match (new, old) {
-        (Proof::Statement(new), Proof::Statement(old)) => covers_statement(new, old),
-        (Proof::Receipt(new), Proof::Receipt(old)) => {
-            let is_covered = |old| new.statement.as_ref().is_some_and(|new| covers_statement(new, old));
-            (&new.genesis, new.position, &new.record) == (&old.genesis, old.position, &old.record)
-                && old.statement.as_ref().is_none_or(is_covered)
-        }
-        (Proof::SaleReceipt(new), Proof::SaleReceipt(old)) => {
-            (new.group, new.id) == (old.group, old.id)
-                && new.result.implies(&old.result)
-                && new.is_endorsed >= old.is_endorsed
-        }
-        _ => false,
-    }
-}
-
-/// Returns whether `content` is a secret key, or a batch of tickets, vendor identities or top-ups.
-fn is_issuer_file(content: &[u8]) -> bool {
-    let header = content.split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
-    let mut column_names = header.split(|byte| b",;\t\"".contains(byte));
-    hex::decode_to_slice(content.trim_ascii(), &mut [0; 32]).is_ok()
-        || !content.starts_with(b"{")
-            && !content.starts_with(b"[")
-            && column_names.any(|name| matches!(name, b"ticket" | b"vendor" | b"top_up"))
-}
-
-/// Fails if `path` holds an issuer's file, a proof for which `is_covered` is false, or one that this build cannot
-/// evaluate. That may be its only copy, since the store can have been restored, damaged or deleted since.
-fn check_replaceable(
-    path: &Path,
-    verifier: &dyn Verifier,
-    is_covered: impl FnOnce(&VerifiedProof) -> bool,
-) -> Result<()> {
-    if !path.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() <= MAX_FILE_BYTES) {
-        return Ok(());
-    }
-    let content = read_file(path)?;
-    let cause = match verify_proof_file(&content, None, verifier) {
-        Ok(old) if !is_covered(&old) => format!("a proof that the new file does not cover ({old})"),
-        Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => {
-            format!("a proof that cannot be compared ({error})")
-        }
-        Err(_) if is_issuer_file(&content) => "a secret key or an issued batch".to_owned(),
-        _ => return Ok(()),
-    };
-    Err(build_error("file_exists", format!("{} holds {cause}; choose another path", path.display())))
-}
-
-/// Writes the proof `content`, unless `path` holds a proof that it does not cover. A receipt replaces any receipt, which
-/// is then kept at the returned path if it is not covered.
-pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
-    write_proof_file_with_verifier(path, content, &MemoizingVerifier::default())
-}
-
-/// Like [`write_proof_file`], with a `verifier` that may have checked `content` already.
-pub fn write_proof_file_with_verifier(
-    path: &Path,
-    content: &str,
-    verifier: &MemoizingVerifier,
-) -> Result<Option<PathBuf>> {
-    let _lock = lock_parent_directory(path);
-    let mut needs_copy = false;
-    check_replaceable(path, verifier, |old| {
-        let Ok(new) = verify_proof_file(content.as_bytes(), None, verifier) else { return false };
-        needs_copy = !covers_proof(&new, old);
-        !needs_copy || [&new, old].iter().all(|proof| matches!(proof, Proof::Receipt(_) | Proof::SaleReceipt(_)))
-    })?;
-    let mut copy_path = None;
-    if needs_copy {
-        let old_content = read_file(path)?;
-        let suffix = hex::encode(&Hash::compute("huddle/replaced-receipt", &old_content).0[..8]);
-        write_file(copy_path.insert(path.with_extension(format!("{suffix}.json"))), old_content)?;
-    }
-    write_file(path, content)?;
-    Ok(copy_path)
 }
 
 fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
@@ -282,35 +189,21 @@ impl ExportCommand {
             scope: if self.all { Scope::All } else { Scope::Own },
             format: self.format.unwrap_or(default_format),
         };
-        if let Some(path) = &self.output_file {
-            check_replaceable(path, &DirectVerifier, |_| false)?;
-        }
         let mut response = context.connect_group().await?.client.export_entries(query).await?;
         let is_current = response.headers().get(IS_CURRENT_HEADER).is_none_or(|value| value == "true");
-        let mut byte_count = 0;
         let mut file = self.output_file.as_deref().map(OutputFile::create).transpose()?;
         while let Some(chunk) = response.chunk().await? {
-            byte_count += chunk.len() as u64;
             match &mut file {
                 Some(file) => file.append_bytes(&chunk)?,
                 None => std::io::stdout().write_all(&chunk)?,
             }
         }
         if !is_current {
-            let is_longer = |path: &&PathBuf| path.metadata().is_ok_and(|metadata| metadata.len() > byte_count);
-            if let Some(path) = self.output_file.as_ref().filter(is_longer) {
-                let message = format!(
-                    "{} is longer than this export, and the node is not current; retry in range of the group, or choose another path",
-                    path.display()
-                );
-                return Err(build_error("file_exists", message));
-            }
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
         if let Some((file, path)) = file.zip(self.output_file.as_ref()) {
-            // Another command may have saved a proof during the download.
             let _lock = lock_parent_directory(path);
-            check_replaceable(path, &DirectVerifier, |_| false)?;
+            check_export_replaceable(path, file.get_temporary_path())?;
             file.commit()?;
         }
         if let Some(path) = self.output_file.filter(|_| context.output.is_json) {
@@ -322,46 +215,10 @@ impl ExportCommand {
 
 #[cfg(test)]
 mod tests {
-    use huddle_ledger::Statement;
-    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
-    use huddle_types::{AccountId, Currency, Genesis, GroupVersion, Operation, VendorIdentity};
+    use huddle_ledger::testing::{TestGroup, create_genesis};
+    use huddle_types::{Genesis, GroupVersion};
 
     use super::*;
-
-    /// Returns whether `new` replaces a file that holds `old`, and asserts that a refusal leaves the file unchanged.
-    fn try_replace(old: &Statement, new: &Statement) -> bool {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let [old, new] = [old, new].map(|statement| Proof::Statement(Box::new(statement.clone())).to_json());
-        write_proof_file(file.path(), &old).unwrap();
-        let is_replaced = write_proof_file(file.path(), &new).is_ok();
-        assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
-        is_replaced
-    }
-
-    #[test]
-    fn statement_is_not_replaced_by_another_history() {
-        let kitty = TestGroup::with_voters(Genesis { credit_limit: 10, ..create_genesis(0) }, 2);
-        let [first, second] = [1, 2].map(|amount| {
-            let mut group = kitty.clone();
-            group.submit_operation(FOUNDER, Operation::new_transfer(AccountId(1), amount)).unwrap();
-            group.certify_checkpoint();
-            group.export_statement()
-        });
-        assert!(try_replace(&kitty.export_statement(), &first));
-        assert!(!try_replace(&first, &second));
-    }
-
-    #[test]
-    fn statement_is_not_replaced_by_one_that_omits_a_known_stall() {
-        let (name, seed) = ("Tacos".parse().unwrap(), derive_seed("vendor", 0));
-        let identity = VendorIdentity::issue(name, Currency::default(), 10, seed, &derive_key(AccountId(9)));
-        let stalls = [0, 1].map(|index| identity.sign_stall(create_genesis(index), None));
-        let unsigned = Statement::from_genesis(stalls[0].clone());
-        let [short, long] =
-            [1, 2].map(|count| unsigned.clone().sign_known_stalls(&stalls[..count], 0, &seed.to_secret_key()));
-        assert!(try_replace(&unsigned, &short) && try_replace(&short, &long));
-        assert!(!try_replace(&long, &short) && !try_replace(&short, &unsigned));
-    }
 
     #[test]
     fn parties_only_receipt_never_shows_a_whole_account() {

@@ -11,6 +11,11 @@ use super::hidden_rows::RowFormat;
 const DELIMITERS: [u8; 4] = *b";\t,|";
 /// The header may follow this many title rows.
 const MAX_TITLE_ROWS: usize = 50;
+/// These keep a parsed file under 1 GiB of memory. A list of 60,000 tickets has about 20 MB and 400,000 cells.
+const MAX_TEXT_BYTES: usize = 128 << 20;
+const MAX_LINES: usize = 1_000_000;
+const MAX_COLUMNS: usize = 1024;
+const MAX_CELLS: usize = 5_000_000;
 const HIDDEN_ROWS_CAUSE: &str =
     "a quoted cell contains further rows; close its double quote, or remove its line breaks";
 /// The letters that have the same byte in Windows-1250, -1252, -1254 and -1257, the Latin code pages of Europe.
@@ -97,19 +102,33 @@ fn has_ambiguous_no_break_space(text: &str) -> bool {
     })
 }
 
-/// Decodes `bytes` by their byte order mark, as UTF-8 or else as Windows-1252. Returns whether it assumed Windows-1252.
-fn decode_text(bytes: &[u8]) -> (String, bool) {
+/// Decodes `bytes` by their byte order mark, as UTF-8 or else as Windows-1252. Returns whether it assumed Windows-1252,
+/// and whether it replaced invalid bytes.
+fn decode_text(bytes: &[u8]) -> (String, bool, bool) {
     // Damaged UTF-8 is refused later, because as a code page its intact characters would be garbled.
     let invalid_count = bytes.utf8_chunks().filter(|chunk| !chunk.invalid().is_empty()).count();
     let valid_count =
         bytes.utf8_chunks().flat_map(|chunk| chunk.valid().chars()).filter(|character| !character.is_ascii()).count();
-    let (text, encoding, _) = if invalid_count > valid_count { WINDOWS_1252 } else { UTF_8 }.decode(bytes);
+    let (text, encoding, has_errors) = if invalid_count > valid_count { WINDOWS_1252 } else { UTF_8 }.decode(bytes);
     // In concatenated files, each part starts with its byte order mark.
-    (text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n"), encoding == WINDOWS_1252)
+    (text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n"), encoding == WINDOWS_1252, has_errors)
+}
+
+/// Fails if `text` exceeds a limit. It counts each possible delimiter as a cell, because this precedes the parser.
+pub fn check_text_size(text: &[u8]) -> Result<()> {
+    let count_bytes = |bytes: &[u8]| text.iter().filter(|byte| bytes.contains(byte)).count();
+    for (count, limit, unit) in [
+        (text.len(), MAX_TEXT_BYTES, "bytes of text"),
+        (count_bytes(b"\n"), MAX_LINES, "lines"),
+        (count_bytes(b"\n") + count_bytes(&DELIMITERS), MAX_CELLS, "cells"),
+    ] {
+        ensure!(count <= limit, "row 1: the file has over {limit} {unit}; split it");
+    }
+    Ok(())
 }
 
 /// Ignores letter case, and takes a space or a hyphen in `title` for an underscore.
-fn is_same_name(title: &str, name: &str) -> bool {
+pub fn is_same_name(title: &str, name: &str) -> bool {
     title.replace([' ', '-'], "_").eq_ignore_ascii_case(name)
 }
 
@@ -129,7 +148,8 @@ impl Sheet {
     /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
     /// That cell may also name one of `units`, of which the first is the currency's code.
     pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
-        let (text, is_encoding_assumed) = decode_text(bytes);
+        let (text, is_encoding_assumed, has_invalid_bytes) = decode_text(bytes);
+        check_text_size(text.as_bytes())?;
         let is_required = |title: &str| is_column_title(title, required_column, units);
         let is_header = |row: &Row| row.cells.iter().any(|cell| is_required(cell));
         let find_header =
@@ -140,6 +160,8 @@ impl Sheet {
             let alternative = units.first().map_or(String::new(), |unit| format!(" or \"{required_column} ({unit})\""));
             bail!("row 1: expected a CSV header row with a column named {required_column:?}{alternative}");
         };
+        let cause = format!("the header has over {MAX_COLUMNS} columns; delete those that are not needed");
+        ensure!(header.cells.len() <= MAX_COLUMNS, header.build_error(cause));
         for cell in &mut header.cells {
             *cell = if is_required(cell) { required_column.to_owned() } else { cell.to_lowercase() };
         }
@@ -147,7 +169,12 @@ impl Sheet {
         let has_hidden_rows = header.has_unclosed_quote || format.has_hidden_rows(&header.untrimmed_cells, true);
         ensure!(!has_hidden_rows, header.build_error(HIDDEN_ROWS_CAUSE));
         let rows = split_rows(&text, delimiter).filter(|row| row.number > header.number);
-        let rows: Vec<_> = rows.map(|row| fit_row(row, &format)).collect::<Result<_>>()?;
+        let max_row_count = MAX_CELLS / header.cells.len();
+        let rows = rows.enumerate().map(|(index, row)| {
+            ensure!(index < max_row_count, row.build_error(format!("the file has over {MAX_CELLS} cells; split it")));
+            fit_row(row, &format, has_invalid_bytes)
+        });
+        let rows: Vec<_> = rows.collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
         Ok(Self { header, rows, is_encoding_assumed })
     }
@@ -188,8 +215,8 @@ impl Sheet {
     }
 }
 
-/// Pads or trims `row` to the width of `format`.
-fn fit_row(mut row: Row, format: &RowFormat) -> Result<Row> {
+/// Pads or trims `row` to the width of `format`. U+FFFD is ordinary text unless the file `has_invalid_bytes`.
+fn fit_row(mut row: Row, format: &RowFormat, has_invalid_bytes: bool) -> Result<Row> {
     let RowFormat { columns, delimiter, .. } = *format;
     let is_unnamed = |index| columns.get(index).is_none_or(String::is_empty);
     let last_named_index = columns.iter().rposition(|name| !name.is_empty()).unwrap_or(0);
@@ -203,7 +230,7 @@ fn fit_row(mut row: Row, format: &RowFormat) -> Result<Row> {
         delimiter == b',' && row.cells.len() != columns.len() && row.cells.windows(2).any(may_split_number);
     let is_first_title =
         |text: &str| is_column_title(&text.trim_matches('"').to_lowercase(), &columns[0], format.units);
-    let cause = if row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
+    let cause = if has_invalid_bytes && row.cells.iter().any(|cell| cell.contains(char::REPLACEMENT_CHARACTER)) {
         "the text is not UTF-8; save the file as \"CSV UTF-8\""
     } else if row.cells.iter().filter_map(|cell| cell.rsplit_once('\u{feff}')).any(|(_, rest)| is_first_title(rest)) {
         "it ends in the header of another file; put a line break between the files, and delete that header"

@@ -2,17 +2,20 @@
 
 use encoding_rs::WINDOWS_1252;
 
-use super::{Sheet, is_unambiguous_text};
+use super::{Sheet, is_same_name, is_unambiguous_text};
 
 /// Its byte is "ė" in Windows-1257. Text with it may be copied by [`Sheet::encode_copy`], but not signed.
 pub const COPY_ONLY_LETTER: &str = "ë";
 /// Without it, Excel reads UTF-8 in the system's legacy encoding.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// The colon of a text form is omitted, because a URL may encode it.
+/// Returns whether a text form's prefix precedes a colon, a URL's escape or a long encoded run, unlike in an email address.
 fn has_secret_text(cell: &str) -> bool {
     let cell = cell.to_ascii_lowercase();
-    ["huddle-ticket", "huddle-replacement", "huddle-vendor"].iter().any(|prefix| cell.contains(prefix))
+    let is_separator = |character: char| !character.is_ascii_alphanumeric() && !"-_".contains(character);
+    let prefixes = ["huddle-ticket", "huddle-replacement", "huddle-vendor"];
+    let mut suffixes = prefixes.iter().filter_map(|prefix| Some(cell.split_once(prefix)?.1));
+    suffixes.any(|rest| rest.starts_with([':', '%']) || rest.split(is_separator).any(|run| run.len() >= 32))
 }
 
 fn starts_formula(text: &str) -> bool {
@@ -61,12 +64,17 @@ pub fn encode_sheet(
 
 impl Sheet {
     /// Returns the indices of the named columns that can be copied to a UTF-8 file without secrets, except for
-    /// `skipped_names`. It warns of each column whose text depends on an assumed code page.
+    /// `skipped_names`. It warns of each other column that it omits.
     pub fn list_public_columns(&self, skipped_names: &[&str]) -> Vec<usize> {
         let is_copied = |&index: &usize| {
             let name = self.header.cells[index].as_str();
             let mut cells = [&self.header].into_iter().chain(&self.rows).map(|row| row.cells[index].as_str());
-            if name.is_empty() || skipped_names.contains(&name) || cells.clone().any(has_secret_text) {
+            if name.is_empty() || skipped_names.iter().any(|skipped| is_same_name(name, skipped)) {
+                return false;
+            }
+            if cells.clone().any(has_secret_text) {
+                let title = if has_secret_text(name) { format!("{}", index + 1) } else { format!("{name:?}") };
+                eprintln!("warning: column {title} is not copied, because a cell may hold a secret");
                 return false;
             }
             let is_ambiguous = self.is_encoding_assumed && cells.any(|cell| !is_unambiguous_text(cell, ""));

@@ -342,8 +342,9 @@ async fn saved_records_replace_no_key_and_no_issued_batch() {
             assert_eq!(std::fs::read(&path).unwrap(), expected);
         }
         let path = operator.get_path(command[0]);
-        ann.run_text(&["export", "--output", path.to_str().unwrap()]).await;
-        ann.run_text(&[command, &["--output", path.to_str().unwrap()]].concat()).await;
+        for _ in 0..2 {
+            ann.run_text(&[command, &["--output", path.to_str().unwrap()]].concat()).await;
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tickets, kitties, dissolution and settlement, through the `huddle` binary.
 
 mod archive;
+mod collection_reports;
 mod collector;
 #[path = "../common/mod.rs"]
 mod common;
@@ -8,6 +9,7 @@ mod control_totals;
 mod customers;
 mod disputes;
 mod dissolution;
+mod failed_writes;
 mod festival;
 mod full_disk;
 mod gates;
@@ -21,6 +23,7 @@ mod payouts;
 mod requests;
 mod retries;
 mod roles;
+mod saved_files;
 mod settlement_files;
 mod support;
 mod tickets;

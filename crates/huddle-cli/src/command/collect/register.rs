@@ -3,23 +3,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_settlement::Vendor;
-use huddle_types::{AccountId, Challenge, GroupId, MemoizingVerifier, PublicKey};
+use huddle_types::{AccountId, BlockList, Challenge, GroupId, Hash, MemoizingVerifier, PublicKey};
 use jiff::Timestamp;
 use serde::Serialize;
 
 use crate::command::files::{build_hashed_file_name, create_directory, lock_parent_directory, read_sheet, write_file};
 use crate::command::format::format_table;
 use crate::command::issuer::parse_id;
+use crate::command::saved_files::write_proof_file_with_verifier;
 use crate::command::settle::staleness::format_age;
-use crate::command::statement::write_proof_file_with_verifier;
 use crate::spreadsheet::{encode_sheet, escape_text};
 
 const FILE_NAME: &str = "collected.csv";
-const HEADER: [&str; 9] =
-    ["name", "group", "vendor_key", "state", "entries", "takings", "currency", "missing_blocks", "seen_at"];
+const HEADER: [&str; 10] = [
+    "name",
+    "group",
+    "vendor_key",
+    "state",
+    "entries",
+    "takings",
+    "currency",
+    "missing_blocks",
+    "seen_at",
+    "block_list",
+];
 
 /// One row of `collected.csv`.
 #[derive(Clone, Serialize)]
@@ -32,7 +42,11 @@ struct StallRow {
     /// In major units.
     takings: String,
     currency: String,
-    missing_blocks: usize,
+    /// How many blocks of `block_list` a device of the stall lacked.
+    missing_blocks: Option<usize>,
+    /// The id of the list that the stall last answered, or empty.
+    #[serde(skip)]
+    block_list: String,
     /// By the collector's clock.
     #[serde(serialize_with = "serialize_time")]
     seen_at: Timestamp,
@@ -43,7 +57,7 @@ fn serialize_time<S: serde::Serializer>(time: &Timestamp, serializer: S) -> Resu
 }
 
 impl StallRow {
-    fn from_statement(statement: &VerifiedStatement, missing_blocks: usize) -> Self {
+    fn from_statement(statement: &VerifiedStatement) -> Self {
         let (genesis, accounts) = (statement.genesis(), statement.list_accounts());
         let takings = accounts.iter().filter(|account| account.id == AccountId(0));
         let takings: i128 = takings.map(|account| i128::from(account.balance) - account.get_deposited_total()).sum();
@@ -55,12 +69,13 @@ impl StallRow {
             entries: statement.log().length(),
             takings: genesis.currency.format_amount(takings),
             currency: genesis.currency.code().to_owned(),
-            missing_blocks,
+            missing_blocks: None,
+            block_list: String::new(),
             seen_at: Timestamp::from_second(Timestamp::now().as_second()).unwrap_or_default(),
         }
     }
 
-    fn format_cells(&self) -> [String; 9] {
+    fn format_cells(&self) -> [String; 10] {
         [
             escape_text(&self.name),
             self.group.to_string(),
@@ -69,8 +84,9 @@ impl StallRow {
             self.entries.to_string(),
             escape_text(&self.takings),
             escape_text(&self.currency),
-            self.missing_blocks.to_string(),
+            self.missing_blocks.unwrap_or(0).to_string(),
             self.seen_at.to_string(),
+            escape_text(&self.block_list),
         ]
     }
 }
@@ -81,21 +97,22 @@ fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
     }
     read_sheet(path, "group", |sheet| {
         let read_texts = |name| sheet.parse_column(name, str::parse::<String>);
-        let [names, states, takings, currencies] =
-            [read_texts("name")?, read_texts("state")?, read_texts("takings")?, read_texts("currency")?];
+        let [states, takings, currencies] = [read_texts("state")?, read_texts("takings")?, read_texts("currency")?];
         let (groups, entries) = (sheet.parse_column("group", parse_id)?, sheet.parse_column("entries", str::parse)?);
         let (missing_blocks, times) =
             (sheet.parse_column("missing_blocks", str::parse)?, sheet.parse_column("seen_at", str::parse)?);
-        let vendor_column = sheet.find_column("vendor_key")?;
+        let [name_column, vendor_column, list_column] =
+            [sheet.find_column("name")?, sheet.find_column("vendor_key")?, sheet.find_column("block_list")?];
         let rows = sheet.rows.iter().enumerate().map(|(index, row)| StallRow {
-            name: names[index].clone(),
+            name: name_column.map(|column| row.cells[column].clone()).unwrap_or_default(),
             group: groups[index],
             vendor_key: vendor_column.and_then(|column| row.cells[column].parse().ok()),
             state: states[index].clone(),
             entries: entries[index],
             takings: takings[index].clone(),
             currency: currencies[index].clone(),
-            missing_blocks: missing_blocks[index],
+            missing_blocks: Some(missing_blocks[index]),
+            block_list: list_column.map(|column| row.cells[column].clone()).unwrap_or_default(),
             seen_at: times[index],
         });
         Ok(rows.map(|row| (row.group, row)).collect())
@@ -106,9 +123,11 @@ pub struct Register {
     directory: PathBuf,
     issuer: PublicKey,
     challenge: Challenge,
+    /// The id of this run's list, or empty if that has no block.
+    block_list: String,
     rows: BTreeMap<GroupId, StallRow>,
-    /// The stalls that have answered in this run.
-    seen_groups: BTreeSet<GroupId>,
+    /// The stalls that have answered in this run, each with the most blocks that one of its devices lacked.
+    seen_groups: BTreeMap<GroupId, usize>,
     problems: Vec<String>,
 }
 
@@ -122,10 +141,30 @@ pub struct Summary {
 }
 
 impl Register {
-    pub fn open(directory: PathBuf, issuer: PublicKey, challenge: Challenge) -> Result<Self> {
+    pub fn open(directory: PathBuf, issuer: PublicKey, challenge: Challenge, blocks: &BlockList) -> Result<Self> {
         create_directory(&directory)?;
-        let rows = read_rows(&directory.join(FILE_NAME))?;
-        Ok(Self { directory, issuer, challenge, rows, seen_groups: BTreeSet::new(), problems: Vec::new() })
+        let block_list = match blocks.count_blocks() {
+            0 => String::new(),
+            _ => format!("list-{:.16}", Hash::compute("huddle/block-list-id", &blocks.encode_file()).to_string()),
+        };
+        let (rows, seen_groups, problems) = Default::default();
+        let mut register = Self { directory, issuer, challenge, block_list, rows, seen_groups, problems };
+        register.load_rows()?;
+        Ok(register)
+    }
+
+    /// A file that cannot be read is renamed, because the statements and the blocks do not depend on it.
+    fn load_rows(&mut self) -> Result<()> {
+        let path = self.directory.join(FILE_NAME);
+        match read_rows(&path) {
+            Ok(rows) => self.rows = rows,
+            Err(error) => {
+                let kept_path = path.with_extension(format!("{:016x}.csv", rand::random::<u64>()));
+                std::fs::rename(&path, &kept_path).with_context(|| format!("{error:#}"))?;
+                self.add_problem(format!("{error:#}; that file is now {}", kept_path.display()));
+            }
+        }
+        Ok(())
     }
 
     pub fn add_problem(&mut self, text: String) {
@@ -150,7 +189,7 @@ impl Register {
         if write_proof_file_with_verifier(&self.directory.join(format!("{stem}.json")), file, &verifier).is_err() {
             write_file(&self.directory.join(build_hashed_file_name(&stem, file)), file)?;
         }
-        let row = StallRow::from_statement(&statement, missing_block_count);
+        let row = StallRow::from_statement(&statement);
         let attestation = statement.get_known_stalls().and_then(|known| known.get_attestation());
         if row.vendor_key.is_some() && attestation.is_none_or(|each| each.challenge != Some(self.challenge)) {
             self.add_problem(format!("the statement of \"{}\" ({}) does not sign the challenge", row.name, row.group));
@@ -165,12 +204,13 @@ impl Register {
         }
         let path = self.directory.join(FILE_NAME);
         let _lock = lock_parent_directory(&path);
-        self.rows = read_rows(&path)?;
-        self.seen_groups.insert(row.group);
+        self.load_rows()?;
+        let missing_blocks = self.seen_groups.entry(row.group).or_default();
+        *missing_blocks = missing_block_count.max(*missing_blocks);
         // A device that is behind has not seen the stall's present state.
-        if self.rows.get(&row.group).is_none_or(|old| old.entries <= row.entries) {
-            self.rows.insert(row.group, row);
-        }
+        let row = self.rows.remove(&row.group).filter(|old| old.entries > row.entries).unwrap_or(row);
+        let (missing_blocks, block_list) = (Some(*missing_blocks), self.block_list.clone());
+        self.rows.insert(row.group, StallRow { missing_blocks, block_list, ..row });
         write_file(&path, encode_sheet(&HEADER, self.rows.values().map(StallRow::format_cells)))
     }
 
@@ -182,7 +222,15 @@ impl Register {
         }
         let seen_keys = BTreeSet::from_iter(self.rows.values().filter_map(|row| row.vendor_key));
         vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
-        let mut stalls = Vec::from_iter(self.rows.into_values());
+        let mut stalls = Vec::from_iter(std::mem::take(&mut self.rows).into_values());
+        let unheard_rows = Vec::from_iter(stalls.iter_mut().filter(|row| !self.seen_groups.contains_key(&row.group)));
+        for row in unheard_rows {
+            row.missing_blocks = row.missing_blocks.filter(|_| row.block_list == self.block_list);
+            if !self.block_list.is_empty() && row.state == "open" && row.missing_blocks != Some(0) {
+                let cause = "may lack blocks of --blocks; collect again in its range";
+                self.add_problem(format!("\"{}\" ({}) has not answered, and {cause}", row.name, row.group));
+            }
+        }
         stalls.sort_by_cached_key(|row| (row.name.clone(), row.seen_at));
         Summary { stalls, seen_count: self.seen_groups.len(), unseen_vendors: vendors, problems: self.problems }
     }

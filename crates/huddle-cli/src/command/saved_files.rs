@@ -1,0 +1,221 @@
+//! Decides what a statement, a receipt or an export may replace.
+//!
+//! Invariant: an output replaces only an empty file or one of its own kind, and no evidence in that file is lost. It may be
+//! the only copy, since the store can have been restored, damaged or deleted since.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, ensure};
+use huddle_ledger::{HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file};
+use huddle_types::{Hash, MemoizingVerifier};
+use serde::Deserialize;
+
+use super::files::{lock_parent_directory, read_file, write_file};
+use super::output::build_error;
+
+const CSV_EXPORT_PREFIX: &str = "\u{feff}position,time,kind,account,";
+const JSON_EXPORT_PREFIXES: [&str; 2] = ["[{\"position\":", "[]\n"];
+const PROOF_PREFIXES: [&str; 2] = ["{\"version\":1,\"proof\":", "{\"version\":2,\"proof\":"];
+
+fn build_refusal(path: &Path, cause: &str) -> anyhow::Error {
+    build_error("file_exists", format!("{} holds {cause}; choose another path", path.display()))
+}
+
+/// Returns whether the file at `path` starts with one of `prefixes`, or is truncated within it.
+fn has_prefix(path: &Path, prefixes: &[&str]) -> Result<bool> {
+    let mut start = Vec::new();
+    (File::open(path).and_then(|file| file.take(64).read_to_end(&mut start)))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(prefixes.iter().any(|prefix| start.starts_with(prefix.as_bytes()) || prefix.as_bytes().starts_with(&start)))
+}
+
+/// Returns whether `new` continues the history of `old`, and has all of its accounts, sale requests and known stalls.
+fn covers_statement(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
+    let collect_account_ids =
+        |statement: &VerifiedStatement| BTreeSet::from_iter(statement.list_accounts().iter().map(|account| account.id));
+    new.group() == old.group()
+        && (new.is_closed(), new.log().length()) >= (old.is_closed(), old.log().length())
+        && HistoryConflict::find(new, std::slice::from_ref(old)).is_none()
+        && collect_account_ids(new).is_superset(&collect_account_ids(old))
+        && new.list_proven_sales().is_superset(&old.list_proven_sales())
+        && old.get_known_stalls().is_none_or(|old| {
+            new.get_known_stalls().is_some_and(|new| old.stalls.iter().all(|stall| new.stalls.contains(stall)))
+        })
+}
+
+/// Returns whether `new` proves everything for which `old` was saved.
+fn covers_proof(new: &VerifiedProof, old: &VerifiedProof) -> bool {
+    match (new, old) {
+        (Proof::Statement(new), Proof::Statement(old)) => covers_statement(new, old),
+        (Proof::Receipt(new), Proof::Receipt(old)) => {
+            let is_covered = |old| new.statement.as_ref().is_some_and(|new| covers_statement(new, old));
+            (&new.genesis, new.position, &new.record) == (&old.genesis, old.position, &old.record)
+                && old.statement.as_ref().is_none_or(is_covered)
+        }
+        (Proof::SaleReceipt(new), Proof::SaleReceipt(old)) => {
+            (new.group, new.id) == (old.group, old.id)
+                && new.result.implies(&old.result)
+                && new.is_endorsed >= old.is_endorsed
+        }
+        _ => false,
+    }
+}
+
+/// Returns whether `new` shows all that the device of `old` has attested to the operator.
+fn covers_attestation(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
+    let [new_attestation, old_attestation] =
+        [new, old].map(|statement| statement.get_known_stalls().and_then(|known| known.get_attestation()));
+    old_attestation.is_none_or(|old_attestation| {
+        new.get_exporter() == old.get_exporter()
+            && new_attestation.is_some_and(|new_attestation| {
+                (old_attestation.challenge)
+                    .is_none_or(|each| each.is_nonce() || new_attestation.challenge == Some(each))
+                    && new_attestation.blocked_tickets.is_superset(&old_attestation.blocked_tickets)
+            })
+    })
+}
+
+/// Fails unless the proof `content` may replace the file at `path`. Returns whether that file must be kept beside it.
+fn check_proof_replaceable(path: &Path, content: &str, verifier: &MemoizingVerifier) -> Result<bool> {
+    let is_comparable = path.metadata()?.len() <= huddle_ledger::MAX_FILE_BYTES;
+    ensure!(is_comparable, build_refusal(path, "more than a proof can have"));
+    let old = match verify_proof_file(&read_file(path)?, None, verifier) {
+        Ok(old) => old,
+        Err(error @ (ProofError::Version(_) | ProofError::ReplayTimeout(_))) => {
+            return Err(build_refusal(path, &format!("a proof that cannot be compared ({error})")));
+        }
+        Err(_) if has_prefix(path, &PROOF_PREFIXES)? => return Ok(false),
+        Err(_) => return Err(build_refusal(path, "a file that is not a statement or a receipt")),
+    };
+    let new = verify_proof_file(content.as_bytes(), None, verifier)?;
+    match (&new, &old, covers_proof(&new, &old)) {
+        (Proof::Statement(new), Proof::Statement(old), true) => Ok(!covers_attestation(new, old)),
+        (Proof::Receipt(_) | Proof::SaleReceipt(_), Proof::Receipt(_) | Proof::SaleReceipt(_), is_covered) => {
+            Ok(!is_covered)
+        }
+        _ => Err(build_refusal(path, &format!("a proof that the new file does not cover ({old})"))),
+    }
+}
+
+/// Writes the proof `content`, unless `path` holds a file of another kind or a statement that it does not continue. A
+/// replaced receipt or attestation that it does not cover is kept at the returned path.
+pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
+    write_proof_file_with_verifier(path, content, &MemoizingVerifier::default())
+}
+
+/// Like [`write_proof_file`], with a `verifier` that may have checked `content` already.
+pub fn write_proof_file_with_verifier(
+    path: &Path,
+    content: &str,
+    verifier: &MemoizingVerifier,
+) -> Result<Option<PathBuf>> {
+    let _lock = lock_parent_directory(path);
+    let mut copy_path = None;
+    if path.is_file() && check_proof_replaceable(path, content, verifier)? {
+        let old_content = read_file(path)?;
+        let suffix = hex::encode(&Hash::compute("huddle/replaced-receipt", &old_content).0[..8]);
+        write_file(copy_path.insert(path.with_extension(format!("{suffix}.json"))), old_content)?;
+    }
+    write_file(path, content)?;
+    Ok(copy_path)
+}
+
+/// What identifies an entry in a JSON export.
+#[derive(Deserialize)]
+struct ExportedEntry {
+    position: u64,
+    kind: String,
+    account: Option<ExportedLabel>,
+    counterparty: Option<ExportedLabel>,
+}
+
+#[derive(Deserialize)]
+struct ExportedLabel {
+    key: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct ExportedRow {
+    position: u64,
+    kind: String,
+    account_key: Option<String>,
+    counterparty_key: Option<String>,
+}
+
+/// Returns the kind and the parties' keys of each entry of the export at `path`, by position. A damaged export has those of
+/// its intact CSV rows.
+fn read_exported_entries(path: &Path) -> Result<BTreeMap<u64, [Option<String>; 3]>> {
+    let reader = BufReader::new(File::open(path)?);
+    if has_prefix(path, &[CSV_EXPORT_PREFIX])? {
+        let rows = csv::Reader::from_reader(reader).into_deserialize::<ExportedRow>().map_while(Result::ok);
+        return Ok(rows.map(|row| (row.position, [Some(row.kind), row.account_key, row.counterparty_key])).collect());
+    }
+    ensure!(has_prefix(path, &JSON_EXPORT_PREFIXES)?, build_refusal(path, "a file that is not an export"));
+    let entries: Vec<ExportedEntry> = serde_json::from_reader(reader).unwrap_or_default();
+    let get_key = |label: Option<ExportedLabel>| label?.key;
+    let identify_entry =
+        |each: ExportedEntry| (each.position, [Some(each.kind), get_key(each.account), get_key(each.counterparty)]);
+    Ok(entries.into_iter().map(identify_entry).collect())
+}
+
+/// Fails unless `path` is absent, empty, or an export of which the export at `new_path` has each entry.
+pub fn check_export_replaceable(path: &Path, new_path: &Path) -> Result<()> {
+    if !path.is_file() {
+        return Ok(());
+    }
+    let (old_entries, new_entries) = (read_exported_entries(path)?, read_exported_entries(new_path)?);
+    // A node may lack the key of an archived account.
+    let is_same = |(old, new): (&Option<String>, &Option<String>)| old.is_none() || new.is_none() || old == new;
+    for (position, old) in old_entries {
+        let is_covered = new_entries.get(&position).is_some_and(|new| old.iter().zip(new).all(is_same));
+        ensure!(is_covered, build_refusal(path, &format!("an export whose entry {position} the new one lacks")));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_ledger::Statement;
+    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
+    use huddle_types::{AccountId, Currency, Genesis, Operation, VendorIdentity};
+
+    use super::*;
+
+    /// Returns whether `new` replaces a file that holds `old`, and asserts that a refusal leaves the file unchanged.
+    fn try_replace(old: &Statement, new: &Statement) -> bool {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let [old, new] = [old, new].map(|statement| Proof::Statement(Box::new(statement.clone())).to_json());
+        write_proof_file(file.path(), &old).unwrap();
+        let is_replaced = write_proof_file(file.path(), &new).is_ok();
+        assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
+        is_replaced
+    }
+
+    #[test]
+    fn statement_is_not_replaced_by_another_history() {
+        let kitty = TestGroup::with_voters(Genesis { credit_limit: 10, ..create_genesis(0) }, 2);
+        let [first, second] = [1, 2].map(|amount| {
+            let mut group = kitty.clone();
+            group.submit_operation(FOUNDER, Operation::new_transfer(AccountId(1), amount)).unwrap();
+            group.certify_checkpoint();
+            group.export_statement()
+        });
+        assert!(try_replace(&kitty.export_statement(), &first));
+        assert!(!try_replace(&first, &second));
+    }
+
+    #[test]
+    fn statement_is_not_replaced_by_one_that_omits_a_known_stall() {
+        let (name, seed) = ("Tacos".parse().unwrap(), derive_seed("vendor", 0));
+        let identity = VendorIdentity::issue(name, Currency::default(), 10, seed, &derive_key(AccountId(9)));
+        let stalls = [0, 1].map(|index| identity.sign_stall(create_genesis(index), None));
+        let unsigned = Statement::from_genesis(stalls[0].clone());
+        let [short, long] =
+            [1, 2].map(|count| unsigned.clone().sign_known_stalls(&stalls[..count], 0, &seed.to_secret_key()));
+        assert!(try_replace(&unsigned, &short) && try_replace(&short, &long));
+        assert!(!try_replace(&long, &short) && !try_replace(&short, &unsigned));
+    }
+}

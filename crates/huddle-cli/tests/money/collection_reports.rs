@@ -1,0 +1,69 @@
+//! `collect` reports only what its run heard, and ends.
+
+use serde_json::Value;
+
+use crate::common::wait_until;
+use crate::operator_files::{Festival, get_error_message};
+
+#[tokio::test]
+async fn stall_that_has_not_answered_this_block_list_is_reported() {
+    let mut festival = Festival::start().await;
+    let (operator, network) = (&festival.operator, &festival.network);
+    let other = operator.open_stall(network, "Beer", "Bea").await;
+    operator.run_collector(network, "").await.expect_json(0);
+    festival.issue_block("").await;
+    operator.run_text("issuer block-list --key issuer.key --output blocks.bin").await;
+    festival.till.process.kill().await.unwrap();
+    let find_count = |summary: &Value, name: &str| {
+        summary["stalls"].as_array().unwrap().iter().find(|row| row["name"] == name).unwrap()["missing_blocks"].clone()
+    };
+    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(3);
+    assert_eq!([find_count(&summary, "Bar"), find_count(&summary, "Beer")], [Value::Null, 0.into()]);
+
+    // A walk of several runs delivers one list to all stalls.
+    drop(other);
+    let _till = network.start_phone("Till").await;
+    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
+    assert_eq!([find_count(&summary, "Bar"), find_count(&summary, "Beer")], [0, 0]);
+}
+
+#[tokio::test]
+async fn neither_a_stalls_name_nor_a_damaged_register_stops_a_collection() {
+    let festival = Festival::start().await;
+    let (operator, network) = (&festival.operator, &festival.network);
+    let _other = operator.open_stall(network, "Cr\u{fffd}pes", "Bea").await;
+    assert_eq!(operator.run_collector(network, "").await.expect_json(0)["seen_count"], 2);
+    operator.write_file("statements/collected.csv", "notes");
+    assert_eq!(operator.run_collector(network, "").await.expect_json(3)["seen_count"], 2);
+    let paths = operator.get_path("statements").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(paths.filter(|path| std::fs::read(path).unwrap() == b"notes").count(), 1);
+}
+
+#[tokio::test]
+async fn collector_whose_secret_does_not_fit_its_grant_is_refused() {
+    let festival = Festival::start().await;
+    let text = festival.operator.run_text("issuer collector --key issuer.key").await;
+    let identity = huddle_types::CollectorIdentity { seed: huddle_types::KeySeed([1; 32]), ..text.parse().unwrap() };
+    let line =
+        format!("collect {identity} --transport {} --output statements --json", festival.network.get_transport());
+    get_error_message(festival.operator.run_command(line).await, "invalid_argument");
+}
+
+/// The directory's lock delays the first statement, as the verification of a large one does.
+#[tokio::test]
+async fn time_spent_on_one_statement_does_not_count_as_idle() {
+    let festival = Festival::start().await;
+    let operator = &festival.operator;
+    festival.till.run_line("stall reopen").await;
+    let lock = std::fs::File::create(operator.get_path("statements/.huddle-output.lock")).unwrap();
+    rustix::fs::flock(&lock, rustix::fs::FlockOperation::LockExclusive).unwrap();
+    let inode = format!(":{} ", std::os::unix::fs::MetadataExt::ino(&lock.metadata().unwrap()));
+    let release_lock = async {
+        let is_waiter = |line: &str| line.contains("->") && line.contains(&inode);
+        wait_until(async || std::fs::read_to_string("/proc/locks").unwrap().lines().any(is_waiter)).await;
+        tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+        drop(lock);
+    };
+    let (output, ()) = tokio::join!(operator.run_collector(&festival.network, ""), release_lock);
+    assert_eq!(output.expect_json(0)["seen_count"], 2);
+}
