@@ -57,6 +57,8 @@ pub(crate) struct Inquiry {
     pub nonce: Option<Nonce>,
     /// Whether the stall may lack the request, so that a poll would only cost time.
     pub should_send_request: bool,
+    /// Whether the customer no longer means to pay it, so that it is sent only once it can no longer apply.
+    pub is_withheld: bool,
     /// When it was due, if it is a request that has just been signed.
     pub submitted_at: Option<Instant>,
     /// When it was last sent as a request, until the voters are heard at work.
@@ -79,6 +81,7 @@ impl Inquiry {
             has_result: false,
             nonce: None,
             should_send_request,
+            is_withheld: false,
             submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
             unaware_voters: BTreeSet::new(),

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
-    Destination, GroupId, Hash, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, ResultShare, SaleId,
-    SaleReceipt, SaleRequest, SaleResult, SecretKey, Signature, SourceStatus, StallCode, TicketRevocation, Transmit,
-    Verifier, codec,
+    Destination, GroupId, Hash, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, PurchaseTerms,
+    ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult, SecretKey, Signature, SourceStatus, StallCode,
+    TicketRevocation, Transmit, Verifier, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
@@ -38,6 +38,8 @@ const KEYED_QUERY_COUNT: u32 = 3;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(4);
 /// Retries stop once the deadline has passed and the stall has been silent for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A withheld request is sent this long after its deadline, which covers the rounding of two clock readings.
+const LAPSE_MARGIN_S: u32 = 2;
 /// No further part is added to a query of this size, so that it mostly takes one datagram.
 const FULL_QUERY_BYTES: usize = 1000;
 /// This many new requests wait for no further one.
@@ -238,6 +240,12 @@ impl Visit {
         self.add_inquiry(now, Question::from_request(&self.group, request), false);
     }
 
+    /// Sets whether the customer has given up the request `id`, by a timeout or to pay elsewhere. The visit then only asks for
+    /// its result, and sends it once the stall must reject it.
+    pub fn set_withheld(&mut self, id: SaleId, is_withheld: bool) {
+        self.inquiries.entry(Subject::Sale(id)).and_modify(|inquiry| inquiry.is_withheld = is_withheld);
+    }
+
     /// Asks for the refunds of the applied `request`. Its deadline does not prolong the retries.
     pub fn query_refunds(&mut self, now: Instant, request: SaleRequest) {
         self.add_refresh(now, Question::from_request(&self.group, request)).has_result = true;
@@ -282,6 +290,14 @@ impl Visit {
         self.inquiries.values_mut().for_each(|inquiry| (inquiry.due_at, inquiry.attempt_count) = (Some(now), 0));
         for inquiry in self.inquiries.values_mut().filter(|inquiry| inquiry.nonce.is_some()) {
             inquiry.set_nonce(advance_nonce(&mut self.last_nonce));
+        }
+    }
+
+    /// Repeats the polls for first results whose retries have stopped. They stop again unless the stall answers.
+    pub fn repeat_stopped_polls(&mut self, now: Instant) {
+        self.active_at = self.active_at.max(now.saturating_sub(SILENCE_TIMEOUT - MAX_RETRY_INTERVAL));
+        for inquiry in self.inquiries.values_mut().filter(|inquiry| inquiry.nonce.is_none()) {
+            inquiry.due_at.get_or_insert(now);
         }
     }
 
@@ -556,13 +572,20 @@ impl Visit {
         let remaining_s =
             request.zip(clock_s).and_then(|(request, clock_s)| request.terms.deadline_s.checked_sub(clock_s));
         let is_stopped = (remaining_s.is_none() || inquiry.has_result) && now - self.active_at >= SILENCE_TIMEOUT;
+        let has_lapsed = |request: &SaleRequest| {
+            is_present && clock_s > Some(request.terms.deadline_s.saturating_add(LAPSE_MARGIN_S))
+                || self.get_stall_state(now) == StallState::Dissolved
+        };
+        // The stall's clock was set back so far that it rejects the deadline.
+        let is_deadline_invalid = remaining_s > Some(2 * PurchaseTerms::MAX_TIMEOUT_S);
+        let may_send = inquiry.should_send_request && !inquiry.has_shares();
         let part = match request {
             // A voter needs the terms for this result. Without a quorum in range, none may carry the request before it lapses.
-            Some(request) if inquiry.may_lack_record() => {
+            Some(request) if inquiry.may_lack_record() || may_send && inquiry.is_withheld && has_lapsed(request) => {
                 Part::Request { request: request.clone(), remaining_s: u32::MAX }
             }
             // A stall that has lost its latest records may need the grants again.
-            Some(request) if is_present && inquiry.should_send_request && !inquiry.has_shares() => Part::Request {
+            Some(request) if is_present && may_send && (!inquiry.is_withheld || is_deadline_invalid) => Part::Request {
                 request: request.omit_grants(|source| attempt_count <= 2 && self.known_sources.contains(source)),
                 remaining_s: remaining_s.unwrap_or(0),
             },

@@ -17,19 +17,19 @@ mod lost_entries;
 mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
-    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Nonce, Operation, Payload, Position, PublicKey,
-    Rejection, TimestampMs, codec,
+    Account, Amount, Entries, EntryDigest, EntryRecord, EntryTag, Instant, Nonce, Operation, Payload, Position,
+    PublicKey, Rejection, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::client_request::ClientRequest;
 pub(crate) use self::intent::Intent;
 use self::withdrawals::{Withdrawal, Withdrawals};
-use crate::{Request, SubmissionId};
+use crate::node_view::NodeView;
+use crate::{Expiry, Request, SubmissionId};
 
 /// Numbers submissions in the order of their arrival.
 pub(crate) type SubmissionIndex = u64;
@@ -112,21 +112,6 @@ impl Submission {
     }
 }
 
-/// When a payment lapses, by this device's wall clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Expiry {
-    pub submitted_ms: TimestampMs,
-    pub timeout_s: u32,
-}
-
-impl Expiry {
-    /// Returns the time left at `now_ms`. A clock that was set back uses it up too.
-    pub fn get_remaining_time(self, now_ms: TimestampMs) -> Duration {
-        let elapsed = Duration::from_millis(now_ms.abs_diff(self.submitted_ms));
-        Duration::from_secs(self.timeout_s.into()).saturating_sub(elapsed)
-    }
-}
-
 /// The requests of a store that have no result.
 pub struct OpenRequests {
     submissions: Vec<Submission>,
@@ -165,6 +150,13 @@ impl Outbox {
         outbox.saved_draw_ends = outbox.sent_draw_ends.clone();
         outbox.changed.clear();
         Ok(outbox)
+    }
+
+    /// Starts the timeouts of the loaded submissions. The wall clock reads `now_ms` at `now`.
+    pub fn with_started_timeouts(mut self, now: Instant, now_ms: TimestampMs) -> Self {
+        let expiries = self.submissions.values_mut().filter_map(|submission| submission.expiry.as_mut());
+        expiries.for_each(|expiry| *expiry = expiry.start(now, now_ms));
+        self
     }
 
     pub fn export_open_requests(&self) -> OpenRequests {
@@ -304,8 +296,8 @@ impl Outbox {
         self.iter_unassigned().filter(|(_, client)| client.request.is_purchase()).map(|(index, _)| index).collect()
     }
 
-    /// Returns why submission `index`, which has no nonce, must not execute at the wall-clock time `now_ms`.
-    pub fn find_refusal(&self, index: SubmissionIndex, now_ms: TimestampMs) -> Option<Rejection> {
+    /// Returns why submission `index`, which has no nonce, must not execute now.
+    pub fn find_refusal(&self, index: SubmissionIndex, node: NodeView) -> Option<Rejection> {
         let submission = self.submissions.get(&index)?;
         if let State::Refused(reason) = submission.state {
             return Some(reason);
@@ -315,11 +307,12 @@ impl Outbox {
         if is_purchase(&index) && self.expiring.range(index + 1..).any(is_purchase) {
             return Some(Rejection::Superseded);
         }
-        self.has_lapsed(index, now_ms).then_some(Rejection::Lapsed)
+        self.has_lapsed(index, node).then_some(Rejection::Lapsed)
     }
 
-    pub fn has_lapsed(&self, index: SubmissionIndex, now_ms: TimestampMs) -> bool {
-        self.get_expiry(index).is_some_and(|expiry| expiry.get_remaining_time(now_ms).is_zero())
+    pub fn has_lapsed(&self, index: SubmissionIndex, node: NodeView) -> bool {
+        self.get_expiry(index)
+            .is_some_and(|expiry| expiry.get_remaining_time(node.now, node.get_wall_time_ms()).is_zero())
     }
 
     /// Removes submission `index`, whose entry must be absent or unable to apply, and returns its request's withdrawal.

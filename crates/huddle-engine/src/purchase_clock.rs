@@ -149,9 +149,7 @@ impl PurchaseClock {
     ) {
         let node = context.node();
         let is_waiting = outbox.iter_expiring().any(|(index, request, _, is_signed)| {
-            !is_signed
-                && !outbox.is_second_attempt(request)
-                && outbox.find_refusal(index, node.get_wall_time_ms()).is_none()
+            !is_signed && !outbox.is_second_attempt(request) && outbox.find_refusal(index, node).is_none()
         });
         let held_times = held_items.filter(|held| self.awaits_quorum(node, signals, held)).map(|held| held.received_at);
         let start = node

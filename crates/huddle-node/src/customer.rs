@@ -8,6 +8,7 @@
 
 mod exchange;
 mod funds;
+mod orders;
 mod records;
 mod redirect;
 mod steps;
@@ -18,7 +19,7 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
-use huddle_engine::{Error as EngineError, Request, SubmissionId, TicketStore};
+use huddle_engine::{Error as EngineError, MAX_PENDING_COUNT, Request, SubmissionId, TicketStore};
 use huddle_types::{GroupId, Instant, MAX_AMOUNT, Name, PublicKey, PurchaseTerms, Rejection, StallCode, TopUp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -26,12 +27,14 @@ use tokio::sync::watch;
 use self::exchange::{Exchange, REFRESH_TIMEOUT};
 use self::funds::Funds;
 pub(crate) use self::records::{Order, Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
-pub(crate) use self::tables::CustomerTables;
+pub(crate) use self::redirect::{find_top_up_stall, have_same_origin};
+pub(crate) use self::tables::{CustomerTables, get_vendor};
 pub(crate) use self::views::{VisitReader, build_summary, list_purchases};
 use crate::context::Context;
 use crate::device::{CLOSED_REASON, Frame};
 use crate::device_store::{Durability, Row};
 use crate::error::{Error, Result};
+use crate::purchase_check::NewPurchase;
 
 /// For how long a quiet exchange keeps listening, which saves the next purchase there a round trip and a search for refunds.
 const LISTEN_DURATION: Duration = Duration::from_secs(60);
@@ -119,6 +122,8 @@ impl State {
 impl Customer {
     /// Resumes the purchases that a restart interrupted.
     pub fn resume_purchases(&self, context: &Context) {
+        let (now, now_ms) = (context.environment.read_monotonic(), context.read_wall_clock());
+        context.store.lock_tables().customer.start_timeouts(now, now_ms);
         let group_ids = context.store.lock_tables().customer.open_stalls.clone();
         for group_id in group_ids {
             if let Err(error) =
@@ -231,8 +236,8 @@ impl Customer {
     }
 
     /// Asks the stall if the purchase `id` would otherwise be refused or shown as withdrawn, although a refund
-    /// may cover it or another device of the key may have paid it. Returns until when to wait for
-    /// [`VisitReader::get_balance`] to show the end of that.
+    /// may cover it or another device of the key may have paid it. For a refund it also asks the vendor's other stalls.
+    /// Returns until when to wait for [`Self::is_refreshing`] to show the end of that.
     pub fn refresh_before_purchase(
         &self,
         context: &Context,
@@ -243,22 +248,29 @@ impl Customer {
         let group_id = code.genesis.compute_group_id();
         let stored = context.store.lock_tables().customer.get_purchases(group_id).by_id.get(id).cloned();
         let needs_foreign_result = order.may_be_foreign && context.store.lock_tables().is_key_imported();
+        let (now, mut asks_other_stalls) = (context.environment.read_monotonic(), false);
         let record = if VisitReader::check_repetition(context, group_id, id, &order.request)? {
             match stored.filter(|record| needs_foreign_result && record.depends_on_other_device()) {
                 None => return Ok(None),
                 record => record,
             }
         } else {
-            match check_funds(context, code, group_id, order, false) {
+            let coverage = check_funds(context, code, group_id, order, false);
+            asks_other_stalls = !matches!(coverage, Ok(true)) && !list_stalls_to_refresh(context, code).is_empty();
+            match coverage {
                 Ok(true) => return Ok(None),
                 _ if needs_foreign_result => {
-                    Some(PurchaseRecord::new(id.clone(), 0, order.clone(), context.read_wall_clock()))
+                    Some(PurchaseRecord::new(id.clone(), 0, order.clone(), now, context.read_wall_clock()))
                 }
                 Ok(false) => None,
+                Err(_) if asks_other_stalls => None,
                 Err(_) => return Ok(None),
             }
         };
-        let deadline = context.environment.read_monotonic() + REFRESH_TIMEOUT;
+        let deadline = now + REFRESH_TIMEOUT;
+        if asks_other_stalls {
+            self.refresh_other_stalls(context, code)?;
+        }
         self.update_stall(context, group_id, |state, now| {
             record_code(state, context, group_id, code);
             state.refresh_deadlines.insert(deadline);
@@ -268,17 +280,46 @@ impl Customer {
         Ok(Some(deadline))
     }
 
-    /// Stores the purchase `id`, unless it is stored, and pays once the stall answers. `code` must be verified.
-    /// `is_new_id` says that no other device can have used `id`.
+    /// Returns whether an answer that may give value back is due from the stall of `code`, or, while the funds do not cover
+    /// `order`, from another stall of its vendor.
+    pub fn is_refreshing(&self, context: &Context, code: &StallCode, order: &Order) -> bool {
+        let (group_id, now) = (code.genesis.compute_group_id(), context.environment.read_monotonic());
+        let is_covered = matches!(check_funds(context, code, group_id, order, false), Ok(true));
+        let other_ids = if is_covered { Vec::new() } else { list_stalls_to_refresh(context, code) };
+        let state = self.state.lock();
+        let mut exchanges = other_ids.iter().chain([&group_id]).filter_map(|id| state.exchanges.get(id));
+        exchanges.any(|exchange| exchange.get_refresh_state(now).0)
+    }
+
+    /// Prepares for `purchase`, which a member is about to submit: checks the visits, and withdraws the attempts that wait at its stall.
+    pub fn supersede_purchases(&self, context: &Context, purchase: &NewPurchase) -> Result<()> {
+        let (group_id, state) = (purchase.genesis.compute_group_id(), self.state.lock());
+        let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
+        purchase.check_visits(&tables, now_ms)?;
+        let unsigned = tables.customer.get_purchases(group_id).iter_unsigned();
+        let attempts = unsigned
+            .filter(|each| !purchase.is_further_order && matches!(each.order.request, Request::Purchase { .. }));
+        let rows = Vec::from_iter(
+            attempts.map(|each| Row::Purchase(group_id, Box::new(each.withdraw(Rejection::Superseded, now_ms)))),
+        );
+        drop(tables);
+        if rows.is_empty() {
+            return Ok(());
+        }
+        commit_submission(context, rows)?;
+        drop(state);
+        self.update_stall(context, group_id, |_, _| Ok(()))
+    }
+
+    /// Stores `order` under the id of `purchase`, unless that is stored, and pays once the stall answers. `code` must be verified.
     pub fn submit_purchase(
         &self,
         context: &Context,
         code: &StallCode,
-        id: &SubmissionId,
+        purchase: &NewPurchase,
         order: Order,
-        is_new_id: bool,
     ) -> Result<()> {
-        let group_id = code.genesis.compute_group_id();
+        let (group_id, id) = (code.genesis.compute_group_id(), purchase.id);
         self.update_stall(context, group_id, |state, now| {
             context.tickets.check_available()?;
             if VisitReader::check_repetition(context, group_id, id, &order.request)? {
@@ -298,11 +339,16 @@ impl Customer {
                 }
                 return Ok(());
             }
-            if let Some(vendor) = &code.genesis.extension.vendor {
-                check_vendor_visits(context, vendor.key, group_id, id, is_new_id, order.is_independent)?;
+            purchase.check_visits(&context.store.lock_tables(), context.read_wall_clock())?;
+            let pending_count = context.store.lock_tables().customer.get_purchases(group_id).count_open();
+            if pending_count >= MAX_PENDING_COUNT {
+                return Err(EngineError::Overloaded { pending_count }.into());
             }
             let is_refreshed = state.exchanges.get(&group_id).is_some_and(|exchange| exchange.get_refresh_state(now).1);
-            let is_covered = check_funds(context, code, group_id, &order, is_refreshed)?;
+            let coverage = check_funds(context, code, group_id, &order, is_refreshed);
+            let top_up_stall =
+                (!matches!(coverage, Ok(true))).then(|| find_covering_stall(context, code, &order)).flatten();
+            let is_covered = top_up_stall.is_some() || coverage?;
             record_code(state, context, group_id, code);
             let exchange = state.get_exchange(context, group_id, now)?;
             let tables = context.store.lock_tables();
@@ -311,7 +357,7 @@ impl Customer {
                 exchange.start_refresh(now, purchases);
             }
             let (submitted_ms, sequence) = (context.read_wall_clock(), tables.customer.get_next_sequence());
-            let record = PurchaseRecord::new(id.clone(), sequence, order, submitted_ms);
+            let record = PurchaseRecord::new(id.clone(), sequence, order, now, submitted_ms);
             let attempts = purchases.iter_unsigned().filter(|each| record.is_second_attempt_of(each));
             let mut records = Vec::from_iter(attempts.map(|each| each.withdraw(Rejection::Superseded, submitted_ms)));
             drop(tables);
@@ -320,7 +366,9 @@ impl Customer {
             }
             exchange.send_hello(context, now);
             records.push(record);
-            commit_submission(context, records.into_iter().map(|record| Row::Purchase(group_id, Box::new(record))))
+            commit_submission(context, records.into_iter().map(|record| Row::Purchase(group_id, Box::new(record))))?;
+            top_up_stall.inspect(|target| _ = state.redirect_purchases(context, now, group_id, target));
+            Ok(())
         })
     }
 
@@ -338,14 +386,23 @@ impl Customer {
         })
     }
 
-    /// Asks the stall `group_id` for its refunds and for the results that are missing, including those of other devices.
+    fn refresh_other_stalls(&self, context: &Context, code: &StallCode) -> Result<()> {
+        list_stalls_to_refresh(context, code).into_iter().try_for_each(|other_id| {
+            self.update_stall(context, other_id, |state, now| refresh_stall(state, context, other_id, now, Vec::new()))
+        })
+    }
+
+    /// Asks the stall `group_id` for its refunds and for the results that are missing, including those of other devices. It asks
+    /// the vendor's other stalls for refunds and results too.
     pub fn refresh_stall(&self, context: &Context, group_id: GroupId) -> Result<()> {
         let tables = context.store.lock_tables();
+        let code = tables.customer.visits.get(&group_id).ok_or(Error::UnknownGroup(group_id))?.code.clone();
         let records = tables.customer.get_purchases(group_id).by_id.values();
         let mut records = Vec::from_iter(records.filter(|record| record.depends_on_other_device()).cloned());
         drop(tables);
         records.sort_by_key(|record| record.sequence);
-        self.update_stall(context, group_id, |state, now| refresh_stall(state, context, group_id, now, records))
+        self.update_stall(context, group_id, |state, now| refresh_stall(state, context, group_id, now, records))?;
+        self.refresh_other_stalls(context, &code)
     }
 
     /// Withdraws the unsigned purchases at `group_id`, and gives the visit `visit_state`. Signed ones still get their results.
@@ -391,6 +448,23 @@ impl Customer {
             may_lack_purchases: tables.is_key_imported(),
         })
     }
+}
+
+/// Lists the other stalls of the vendor of `code` that may give value back.
+fn list_stalls_to_refresh(context: &Context, code: &StallCode) -> Vec<GroupId> {
+    let tables = context.store.lock_tables();
+    let may_return_value = |&other_id: &GroupId| {
+        let purchases = tables.customer.get_purchases(other_id);
+        purchases.has_refundable_value() || purchases.iter_unanswered().next().is_some()
+    };
+    tables.customer.iter_other_visits(&code.genesis).map(|(other_id, _)| other_id).filter(may_return_value).collect()
+}
+
+/// Returns the code of a stall beside that of `code` at which a top-up lets the funds cover `order`.
+fn find_covering_stall(context: &Context, code: &StallCode, order: &Order) -> Option<StallCode> {
+    let (target, _) = find_top_up_stall(&context.store.lock_tables().customer, &code.genesis)?;
+    let coverage = check_funds(context, &target, target.genesis.compute_group_id(), order, false);
+    (order.is_movable() && matches!(coverage, Ok(true))).then_some(target)
 }
 
 /// Asks for the refunds, and for other devices' results of `records`.
@@ -467,9 +541,9 @@ fn check_funds(
         return Err(crate::node::build_no_ticket_error(genesis).into());
     }
     let may_gain_funds = purchases.has_refundable_value() && !is_refreshed
-        || purchases.iter_open().any(|record| record.get_request().is_some())
+        || purchases.iter_unanswered().next().is_some()
         || purchases.top_ups.values().any(|record| record.foreign_use.is_none());
-    match Funds::new(genesis, purchases, &tickets).take_draws(order) {
+    match Funds::new(genesis, &tables.customer, &tickets).take_draws(order) {
         Ok(_) => Ok(true),
         Err(error) if may_gain_funds && error.get_code() != Rejection::DrawLimitExceeded.get_code() => Ok(false),
         Err(error) => Err(error.into()),
@@ -488,50 +562,5 @@ fn check_top_up(context: &Context, top_up: &TopUp) -> Result<()> {
         (false, _) => Err(EngineError::Refused(Rejection::InvalidDeposit.into()).into()),
         (true, true) => Err(EngineError::Refused(Rejection::DepositUsed.into()).into()),
         (true, false) => Ok(()),
-    }
-}
-
-/// Refuses the new purchase `id` at `group_id` if another visited stall of `vendor` has a pending purchase, or may have been
-/// paid under `id`. No order spans both stalls, so only the customer can decide to pay again.
-pub(crate) fn check_other_visits(
-    context: &Context,
-    vendor: PublicKey,
-    group_id: GroupId,
-    id: &SubmissionId,
-    is_new_id: bool,
-) -> Result<()> {
-    check_vendor_visits(context, vendor, group_id, id, is_new_id, false)
-}
-
-/// Like [`check_other_visits`]. A further order, which `is_independent` marks, does not wait for the failover stalls of `group_id`.
-fn check_vendor_visits(
-    context: &Context,
-    vendor: PublicKey,
-    group_id: GroupId,
-    id: &SubmissionId,
-    is_new_id: bool,
-    is_independent: bool,
-) -> Result<()> {
-    let tables = context.store.lock_tables();
-    let find_state = |other_id: GroupId| {
-        let visit = tables.customer.visits.get(&other_id).filter(|_| other_id != group_id)?;
-        (visit.code.genesis.extension.vendor.as_ref()?.key == vendor).then_some(visit.state)
-    };
-    let is_failover = |other_id: &GroupId| {
-        tables
-            .customer
-            .visits
-            .get(other_id)
-            .is_some_and(|visit| visit.code.genesis.get_failover_origin() == Some(group_id))
-    };
-    let mut open_stalls = tables.customer.open_stalls.iter().copied().filter(|id| !(is_independent && is_failover(id)));
-    if let Some(other_id) = open_stalls.find(|&other_id| find_state(other_id) == Some(VisitState::Open)) {
-        return Err(EngineError::PurchasePending(other_id).into());
-    }
-    let paid = tables.customer.iter_purchases_with_id(id).filter(|(_, record)| record.may_be_paid());
-    let unsynced = tables.iter_unsynced_visits().filter(|_| !is_new_id);
-    match paid.map(|(other_id, _)| other_id).chain(unsynced).find(|&other_id| find_state(other_id).is_some()) {
-        Some(other_id) => Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: other_id }),
-        None => Ok(()),
     }
 }

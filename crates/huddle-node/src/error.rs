@@ -42,6 +42,15 @@ pub enum Error {
     )]
     PurchaseAtOtherStall { id: SubmissionId, group_id: GroupId },
     #[error(
+        "a purchase of this amount at this vendor's stall {0} may be paid, and a code with the ledger cannot mark this one as its \
+         retry; pay with the plain code, or as a further order"
+    )]
+    UnlinkedRetry(GroupId),
+    #[error(
+        "an account at a stall has one pending purchase at a time; send the further order once the first has a result"
+    )]
+    FurtherOrderPending,
+    #[error(
         "this device is a customer of the stall and holds no ledger of it; ask its staff, or join them with an invite"
     )]
     CustomerOnly,
@@ -87,6 +96,7 @@ impl Error {
             Self::GroupUnavailable { .. } => "group_unavailable",
             Self::StallQuorumTimeout(_) => huddle_engine::Error::NotCaughtUp.get_code(),
             Self::PurchaseAtOtherStall { .. } => "ambiguous_group",
+            Self::UnlinkedRetry(_) | Self::FurtherOrderPending => "purchase_pending",
             Self::CustomerOnly => "customer_only",
             Self::PurchasesOfOtherDevice => "log_unavailable",
             Self::GroupActive | Self::LeaverNeeded => "group_active",
@@ -106,6 +116,8 @@ impl Error {
             Self::DirectoryInUse(_)
             | Self::PurchasesOfOtherDevice
             | Self::PurchaseAtOtherStall { .. }
+            | Self::UnlinkedRetry(_)
+            | Self::FurtherOrderPending
             | Self::GroupActive
             | Self::LeaverNeeded
             | Self::UnconfirmedCopy

@@ -3,6 +3,7 @@
 mod batch_meter;
 mod calls;
 mod codes;
+mod history;
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -22,6 +23,8 @@ use crate::device_store::Durability;
 use crate::directory::GroupFile;
 use crate::environment::Worker;
 use crate::error::{Error, Result};
+use crate::node::PurchaseOptions;
+use crate::purchase_check::NewPurchase;
 use crate::subscription::{Feed, Subscription};
 use crate::transport::Discovery;
 
@@ -59,8 +62,8 @@ struct Shared {
 /// The device's stalls.
 #[derive(Default)]
 pub(crate) struct Stalls {
-    /// Each stall with its vendor's key.
-    groups: Mutex<Vec<(PublicKey, Weak<Shared>)>>,
+    /// Each stall with its vendor's key, if it has one.
+    groups: Mutex<Vec<(Option<PublicKey>, Weak<Shared>)>>,
     /// Held from a purchase's check of the other stalls until its own stall has queued it.
     purchase_lock: Mutex<()>,
 }
@@ -70,25 +73,14 @@ impl Stalls {
         self.purchase_lock.lock()
     }
 
-    /// Prepares the other stalls of `vendor` for the new purchase `id` at `group_id`. They refuse it if they have a
-    /// pending purchase, or if their submission `id` is or may be applied.
-    pub fn supersede_purchases(&self, vendor: PublicKey, group_id: GroupId, id: &SubmissionId) -> Result<()> {
-        let stalls = Vec::from_iter(
-            self.groups.lock().iter().filter(|(key, _)| *key == vendor).filter_map(|(_, stall)| stall.upgrade()),
-        );
-        let stalls = Vec::from_iter(stalls.into_iter().filter(|stall| stall.id != group_id).map(Group));
-        for stall in &stalls {
-            // A group that is not running cannot be left, so it does not hold the purchase back.
-            stall.drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?;
-        }
-        for stall in &stalls {
-            match stall.read(|engine, _| engine.may_have_applied(id)) {
-                Ok(true) => return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id: stall.get_id() }),
-                Ok(false) | Err(Error::GroupUnavailable { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
+    /// Lists the stalls that have started on this device, and have `group_id` or belong to `vendor`.
+    pub fn list_running_stalls(&self, group_id: GroupId, vendor: Option<PublicKey>) -> Vec<Group> {
+        let groups = self.groups.lock();
+        let stalls = groups.iter().filter_map(|(key, stall)| Some((*key, Group(stall.upgrade()?))));
+        stalls
+            .filter(|(key, stall)| stall.get_id() == group_id || vendor.is_some() && *key == vendor)
+            .map(|(_, stall)| stall)
+            .collect()
     }
 }
 
@@ -140,7 +132,9 @@ impl Group {
         }
         engine.set_bitrate(context.transport.get_bitrate_bps());
         engine.delegate_commits();
-        context.stalls.groups.lock().extend(engine.get_vendor_key().map(|vendor| (vendor, Arc::downgrade(&self.0))));
+        if engine.get_genesis().get_takings_account().is_some() || engine.get_vendor_key().is_some() {
+            context.stalls.groups.lock().push((engine.get_vendor_key(), Arc::downgrade(&self.0)));
+        }
         *self.0.known_suspend.lock() = context.environment.measure_suspend(context.environment.read_monotonic());
         *self.0.engine.lock() = Ok(engine);
         if let Err(error) = self.add_addresses(&[]) {
@@ -225,30 +219,51 @@ impl Group {
         request: Request,
         names: &[String],
     ) -> Result<SubmissionView> {
-        if self.is_visit() || self.find_visit_submission(&id)?.is_some() {
+        if self.is_submission_for_visit(&id, &request)? {
             return self.submit_to_visit(&id, request).await;
         }
+        // An id belongs to the group that the caller has named.
+        self.submit_to_engine(id, request, names, PurchaseOptions { is_new_id: true, ..Default::default() }).await
+    }
+
+    /// Submits `request` as a member. A purchase is checked with the flags of `options`.
+    pub(crate) async fn submit_to_engine(
+        &self,
+        id: SubmissionId,
+        request: Request,
+        names: &[String],
+        options: PurchaseOptions,
+    ) -> Result<SubmissionView> {
         match self.update_with_barrier_async(|engine, _| engine.check_references(&id, &request)).await {
             // The engine judges the request once the group answers.
             Err(Error::Engine(huddle_engine::Error::NotCaughtUp)) => {}
             result => result?,
         }
-        self.queue_submission(&id, &request, names)?;
+        self.queue_submission(&id, &request, names, options)?;
         self.wait_until(|engine| engine.get_acknowledgement(&id, &request)).await
     }
 
     /// Queues `request`, and records its id in the device store. For a new purchase, that is atomic with the check of the
     /// vendor's other stalls.
-    fn queue_submission(&self, id: &SubmissionId, request: &Request, names: &[String]) -> Result<()> {
-        let stalls = &self.0.context.stalls;
-        let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| stalls.lock_purchases());
-        let find_vendor =
-            |engine: &Engine, _| Ok(engine.get_vendor_key().filter(|_| engine.get_submission(id).is_err()));
-        if purchase_guard.is_some()
-            && let Some(vendor) = self.read(find_vendor)?
+    fn queue_submission(
+        &self,
+        id: &SubmissionId,
+        request: &Request,
+        names: &[String],
+        options: PurchaseOptions,
+    ) -> Result<()> {
+        let context = &self.0.context;
+        let purchase_guard = matches!(request, Request::Purchase { .. }).then(|| context.stalls.lock_purchases());
+        let is_paid_as_customer =
+            context.store.lock_tables().customer.iter_stalls_that_may_have_paid(id).any(|each| each == self.0.id);
+        let find_genesis =
+            |engine: &Engine, _| Ok(engine.get_submission(id).is_err().then(|| engine.get_genesis().clone()));
+        if (purchase_guard.is_some() || is_paid_as_customer)
+            && let Some(genesis) = &self.read(find_genesis)?
         {
-            stalls.supersede_purchases(vendor, self.0.id, id)?;
-            crate::customer::check_other_visits(&self.0.context, vendor, self.0.id, id, true)?;
+            let PurchaseOptions { is_new_id, is_further_order, .. } = options;
+            NewPurchase { genesis, id, request, is_member: true, is_new_id, is_further_order }
+                .check_as_member(context)?;
         }
         // A purchase's id is durable before the engine can send it. Any other would cost each payment a second sync.
         let durability = if purchase_guard.is_some() { Durability::Synced } else { Durability::Unsynced };
@@ -260,6 +275,19 @@ impl Group {
             }
             Ok(())
         })
+    }
+
+    /// See [`Engine::supersede_purchases`]. A group that is not running cannot be left, so it holds no purchase back.
+    pub(crate) fn supersede_purchases(&self) -> Result<()> {
+        Ok(self.drive_engine(Engine::supersede_purchases).unwrap_or(Ok(()))?)
+    }
+
+    /// Returns whether another device of this key may have made submissions here that this one has yet to fetch.
+    pub(crate) fn is_unsynced(&self) -> bool {
+        let tables = self.0.context.store.lock_tables();
+        let (is_imported, is_moved_archive) = (tables.is_group_imported(self.0.id), tables.is_archive_moved(self.0.id));
+        drop(tables);
+        is_moved_archive || self.read(|engine, _| Ok(engine.may_lack_submissions(is_imported))).unwrap_or(false)
     }
 
     /// Returns a receiver that is marked as changed by each new final entry and each change of status.

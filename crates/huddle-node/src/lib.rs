@@ -26,6 +26,7 @@ mod known_stalls;
 mod migration;
 mod node;
 mod proof_carrier;
+mod purchase_check;
 mod quota;
 mod runtime;
 mod subscription;

@@ -225,7 +225,7 @@ impl Node {
         if group.get_status().is_err() && matches!(self.device.restart_group(group), Err(OpenError::Damaged(_))) {
             return Ok(true);
         }
-        Ok(group.get_status()?.fault.is_some_and(|fault| fault.code == "join_rejected"))
+        group.is_join_rejected()
     }
 
     fn add_group(

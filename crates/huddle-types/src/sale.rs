@@ -10,7 +10,8 @@ use crate::{
 };
 
 define_byte_array!(
-    /// Chosen by the customer's device, which derives it from its secret key and the client's submission id.
+    /// Chosen by the customer's device, which derives it from its secret key and the client's submission id. The retry of an
+    /// order at another stall differs from the first attempt only in the last byte.
     PurchaseTag,
     8
 );
@@ -36,7 +37,18 @@ impl PurchaseTag {
         let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", &id));
         Self(Hash::compute("huddle/purchase-tag", &signature).truncate())
     }
+
+    /// Returns the tag of the next attempt of the same order.
+    pub fn get_next_attempt(self) -> Self {
+        let [order @ .., attempt] = self.0;
+        Self(std::array::from_fn(|index| order.get(index).copied().unwrap_or(attempt.wrapping_add(1))))
+    }
 }
+
+/// Equal for the attempts of one order at the stalls of a vendor. It is the customer's claim, and proves nothing about what
+/// staff have served.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OrderKey([u8; 7], Amount);
 
 impl PurchaseId {
     /// Returns the id in `group` of the purchase with this `tag`, `amount` and `memo`.
@@ -203,6 +215,12 @@ impl SaleTerms {
     /// Returns the id of the purchase in `group`.
     pub fn compute_purchase_id(&self, group: &GroupId) -> PurchaseId {
         PurchaseId::compute(group, self.tag, self.get_amount(), &self.memo)
+    }
+
+    /// Returns what this request has in common with the other attempts of its order.
+    pub fn get_order_key(&self) -> OrderKey {
+        let [order @ .., _] = self.tag.0;
+        OrderKey(order, self.get_amount())
     }
 
     /// Returns what refunds of `refunded` in total give back to each of `draws`.

@@ -1,7 +1,10 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
 mod kitties;
+mod orders;
+mod purchases;
 mod refreshes;
+mod shop;
 mod stalls;
 
 use std::time::Duration;

@@ -13,8 +13,8 @@ const MAX_ENTRY_BYTES: usize = 1024;
 const ENTRY_BYTES_STEP: usize = 144;
 /// Beyond this the group is at its capacity: more would lengthen the period and add little throughput.
 const MAX_PAYLOAD_BYTES_PER_PERIOD: f64 = 8192.0;
-/// Bounds memory without a quorum.
-pub(crate) const MAX_PENDING_COUNT: usize = 2048;
+/// The most pending submissions of one device in one group. It bounds memory without a quorum.
+pub const MAX_PENDING_COUNT: usize = 2048;
 /// A voter refuses a submission if its events take longer than this and [`ORDERING_PERIODS`] for the pending ones.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(1500);
 const ORDERING_PERIODS: u32 = 4;

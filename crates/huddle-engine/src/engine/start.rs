@@ -262,7 +262,7 @@ impl Engine {
             gossip: Gossip::new(gossip_config, verifier.clone(), link.get_channel_estimate(), now),
             consensus: ledger.create_consensus(),
             catch_up: CatchUp::new(catch_up_config, now),
-            outbox: Outbox::load(&store)?,
+            outbox: Outbox::load(&store)?.with_started_timeouts(now, unix_time_ms),
             wall_clock: WallClock { read_at: now, unix_time_ms },
             progress: Progress::new(now),
             report: Report::new(&ledger),

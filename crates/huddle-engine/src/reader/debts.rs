@@ -63,7 +63,7 @@ impl GroupReader<'_> {
                 || client.find_tagged_entry(self.node)?.is_some()
                 || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag));
             if !may_be_counted
-                && self.outbox.find_refusal(index, self.node.get_wall_time_ms()).is_none()
+                && self.outbox.find_refusal(index, self.node).is_none()
                 && let Some(operation) = (self.planner.prepare_operation(&client.request).ok())
                     .or_else(|| self.planner.estimate_refund(&client.request, &mut estimated_refunds))
             {

@@ -63,7 +63,7 @@ impl OutboxEditor<'_, '_> {
         gate: PurchaseGate,
         deferred: &mut DeferredRequests,
     ) -> StoreResult<Attempt> {
-        if self.outbox.find_refusal(index, self.node().get_wall_time_ms()).is_some() {
+        if self.outbox.find_refusal(index, self.node()).is_some() {
             // If a lost store paid it, the later purchases are second attempts.
             return self.claim_entry(index).map(|_| Attempt::Finished);
         }

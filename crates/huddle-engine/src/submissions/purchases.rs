@@ -12,10 +12,10 @@ use huddle_types::{
 
 use super::OutboxEditor;
 use crate::context::Effect;
-use crate::outbox::{Expiry, SubmissionIndex};
+use crate::outbox::SubmissionIndex;
 use crate::planner::Unprepared;
 use crate::purchase_clock::PurchaseGate;
-use crate::{Error, HeldTicket, Request, Result, TicketStore};
+use crate::{Error, Expiry, HeldTicket, Request, Result, TicketStore};
 
 const VOID_REFERENCE: &str = "releases ticket value";
 
@@ -56,7 +56,9 @@ impl OutboxEditor<'_, '_> {
 
     fn get_or_insert_expiry(&mut self, index: SubmissionIndex, timeout_s: Option<u32>) -> Expiry {
         let timeout_s = timeout_s.unwrap_or(Request::DEFAULT_PURCHASE_TIMEOUT_S);
-        self.outbox.get_or_insert_expiry(index, Expiry { submitted_ms: self.node().get_wall_time_ms(), timeout_s })
+        let submitted_ms = self.node().get_wall_time_ms();
+        let expiry = Expiry { submitted_ms, timeout_s, deadline: None }.start(self.context.now, submitted_ms);
+        self.outbox.get_or_insert_expiry(index, expiry)
     }
 
     /// Returns `operation`, which is that of submission `index`, or the payment that needs draws and a deadline instead.
@@ -78,7 +80,8 @@ impl OutboxEditor<'_, '_> {
         if !self.outbox.has_expiry(index) && !self.planner().needs_draw(transfer.amount) {
             return Ok(Planned::Operation(Operation::Transfer(transfer)));
         }
-        let remaining = self.get_or_insert_expiry(index, None).get_remaining_time(self.node().get_wall_time_ms());
+        let remaining =
+            self.get_or_insert_expiry(index, None).get_remaining_time(self.context.now, self.node().get_wall_time_ms());
         let request = &self.outbox.get_request(index).ok_or(Unprepared::Waiting)?.request;
         let clock_s = gate
             .clock_s

@@ -56,9 +56,9 @@ impl OutboxEditor<'_, '_> {
         let refused = self
             .outbox
             .iter_unassigned()
-            .filter_map(|(index, _)| Some((index, self.outbox.find_refusal(index, self.node().get_wall_time_ms())?)));
+            .filter_map(|(index, _)| Some((index, self.outbox.find_refusal(index, self.node())?)));
         for (index, reason) in Vec::from_iter(refused) {
-            if self.outbox.has_lapsed(index, self.node().get_wall_time_ms()) {
+            if self.outbox.has_lapsed(index, self.node()) {
                 // Many requests lapse exactly when a stall is overloaded, so these add no run of their own.
                 self.withdraw_submission(index, reason)?;
             } else if !self.planner().awaits_own_history() {
@@ -66,7 +66,8 @@ impl OutboxEditor<'_, '_> {
             }
         }
         let expiries = self.outbox.iter_unassigned().filter_map(|(index, _)| self.outbox.get_expiry(index));
-        let remaining = expiries.map(|expiry| expiry.get_remaining_time(self.node().get_wall_time_ms())).min();
+        let remaining =
+            expiries.map(|expiry| expiry.get_remaining_time(self.context.now, self.node().get_wall_time_ms())).min();
         self.context.set_deadline(remaining.map(|remaining| self.context.now + remaining));
         Ok(())
     }

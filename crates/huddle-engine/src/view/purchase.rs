@@ -58,6 +58,12 @@ pub struct PurchaseView {
     pub refunded_amount: u64,
     /// Stable code of the reason why it is not paid or withdrawn.
     pub reason: Option<String>,
+    /// Whether the customer has left the stall while it was unanswered. The device then only asks for its result.
+    #[serde(default)]
+    pub is_left: bool,
+    /// The earlier attempt of the same order, if both are paid and neither is refunded. The customer should ask staff for a refund.
+    #[serde(default)]
+    pub duplicate_of: Option<SubmissionId>,
 }
 
 /// Consecutive purchases, newest first.

@@ -10,7 +10,7 @@ use huddle_types::{
 };
 
 use super::records::{Progress, PurchaseRecord};
-use super::steps::{Step, compute_purchase_id, get_remaining_time};
+use super::steps::{Step, compute_purchase_id};
 use super::tables::StallPurchases;
 use crate::context::Context;
 use crate::device::Frame;
@@ -19,6 +19,8 @@ use crate::error::Result;
 
 /// Time between attempts to commit after a storage fault.
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Time between the polls for a purchase that the customer has not left, once its stall has been silent beyond the deadline.
+const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(20);
 /// How many sales are asked for their refunds at a time, newest first. As many purchases are asked for other devices' results.
 const REFUND_BATCH_COUNT: usize = 8;
 /// For how long clients wait for the next answer of a refresh, and for how long its result counts as current.
@@ -61,7 +63,10 @@ pub(super) struct Exchange {
     refreshed_at: Option<Instant>,
     /// Whether the key may have paid ids that the stall's index lacks. It holds only for the purchases that wait now.
     is_index_incomplete: Option<bool>,
+    /// The ids of waiting purchases for which the stall has no result.
+    unused_ids: BTreeSet<SubmissionId>,
     commit_retry_at: Option<Instant>,
+    slow_poll_at: Option<Instant>,
     /// When the next unsigned purchase lapses.
     lapse_at: Option<Instant>,
     is_discovering: bool,
@@ -99,6 +104,8 @@ impl Exchange {
             refresh,
             refreshed_at,
             is_index_incomplete: None,
+            unused_ids: BTreeSet::new(),
+            slow_poll_at: None,
             commit_retry_at,
             lapse_at,
             is_discovering: false,
@@ -196,7 +203,10 @@ impl Exchange {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        [self.visit.poll_timeout(), self.commit_retry_at.or(self.lapse_at)].into_iter().flatten().min()
+        [self.visit.poll_timeout(), self.commit_retry_at.or(self.lapse_at), self.slow_poll_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether one of `frames` is this stall's.
@@ -232,10 +242,11 @@ impl Exchange {
         }
         let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
         let unsigned = tables.customer.get_purchases(self.group_id).iter_unsigned();
-        self.lapse_at = unsigned.map(|record| now + get_remaining_time(record, now_ms)).min();
+        self.lapse_at = unsigned.map(|record| now + record.get_expiry().get_remaining_time(now, now_ms)).min();
         drop(tables);
         self.visit.set_waiting(now, self.lapse_at.is_some());
         self.is_index_incomplete = self.is_index_incomplete.filter(|_| self.lapse_at.is_some());
+        self.unused_ids.retain(|_| self.lapse_at.is_some());
         self.sign_source_queries(context, now);
         if has_changed {
             self.used_at = now;
@@ -245,8 +256,8 @@ impl Exchange {
     }
 
     fn commit_step(&self, context: &Context, plan: impl FnOnce(Step) -> Vec<Row>) -> Result<Vec<Row>> {
-        let (group_id, now_ms) = (self.group_id, context.read_wall_clock());
-        context.tickets.commit_with_usage(|tables, tickets| plan(Step { group_id, tables, tickets, now_ms }))
+        let (group_id, now, now_ms) = (self.group_id, context.environment.read_monotonic(), context.read_wall_clock());
+        context.tickets.commit_with_usage(|tables, tickets| plan(Step { group_id, tables, tickets, now, now_ms }))
     }
 
     fn commit_outputs(&mut self, context: &Context, now: Instant) -> Result<bool> {
@@ -278,8 +289,9 @@ impl Exchange {
                 (Output::AccountStatus { has_account }, _) => {
                     self.is_index_incomplete = self.is_index_incomplete.max(Some(has_account))
                 }
-                (Output::PurchaseStatus { id, .. }, Some(refresh)) => {
-                    refresh.purchases.remove(&id);
+                (Output::PurchaseStatus { id, result }, Some(refresh)) => {
+                    let record = refresh.purchases.remove(&id).filter(|record| result.is_none() && record.is_open());
+                    self.unused_ids.extend(record.map(|record| record.id));
                     self.query_queued_purchases(context, now, refresh);
                 }
                 _ => {}
@@ -348,7 +360,14 @@ impl Exchange {
         }
         let (may_gain_funds, is_redirected) = (self.refresh.is_some(), self.redirect.is_some());
         let rows = self.commit_step(context, |step| {
-            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.is_index_incomplete, is_redirected)
+            step.sign_purchases(
+                state,
+                &context.secret_key,
+                may_gain_funds,
+                self.is_index_incomplete,
+                is_redirected,
+                &self.unused_ids,
+            )
         })?;
         for row in &rows {
             if let Row::Purchase(_, record) = row
@@ -360,9 +379,14 @@ impl Exchange {
         }
         let tables = context.store.lock_tables();
         let purchases = tables.customer.get_purchases(self.group_id);
+        let is_unchecked_retry = |record: &PurchaseRecord| {
+            !self.unused_ids.contains(&record.id)
+                && tables.customer.find_retry_tag(&self.visit.get_code().genesis, record).is_some()
+        };
         let is_unsignable = |record: &&PurchaseRecord| {
             state == StallState::Dissolved
-                || record.order.may_be_paid_elsewhere() && self.is_index_incomplete == Some(true)
+                || record.order.may_be_paid_elsewhere()
+                    && (self.is_index_incomplete == Some(true) || is_unchecked_retry(record))
         };
         self.query_foreign_results(context, now, purchases.iter_unsigned().filter(is_unsignable).cloned().collect());
         if tables.is_key_imported()
@@ -374,14 +398,33 @@ impl Exchange {
         Ok(!rows.is_empty())
     }
 
+    /// Withholds each request that has timed out or that the customer has left. Returns whether one is not left.
+    fn withhold_requests(&mut self, context: &Context, now: Instant) -> bool {
+        let (tables, now_ms, mut is_awaited) = (context.store.lock_tables(), context.read_wall_clock(), false);
+        let purchases = tables.customer.get_purchases(self.group_id);
+        for (&sale_id, id) in &self.ids {
+            let Some(record) = purchases.by_id.get(id).filter(|record| record.is_unanswered()) else { continue };
+            let has_lapsed = record.get_expiry().get_remaining_time(now, now_ms).is_zero();
+            self.visit.set_withheld(sale_id, has_lapsed || !tables.customer.is_payment_intended(self.group_id, record));
+            is_awaited |= !record.is_left;
+        }
+        is_awaited
+    }
+
     fn send_datagrams(&mut self, context: &Context, now: Instant) {
+        let is_awaited = self.withhold_requests(context, now);
+        if self.slow_poll_at.take_if(|time| *time <= now).is_some() {
+            self.visit.repeat_stopped_polls(now);
+        }
         if self.visit.poll_timeout().is_some() && !std::mem::replace(&mut self.is_discovering, true) {
             context.transport.start_visit(self.group_id, &self.visit.get_code().addresses);
         }
         while let Some(transmit) = self.visit.poll_transmit(now) {
             context.record_transmission(&transmit, || context.transport.send_visit_frame(self.group_id, &transmit));
         }
-        if self.visit.poll_timeout().is_none() {
+        let has_stopped = self.visit.poll_timeout().is_none();
+        self.slow_poll_at = (has_stopped && is_awaited).then(|| self.slow_poll_at.unwrap_or(now + SLOW_POLL_INTERVAL));
+        if has_stopped {
             self.stop_discovery(context);
         }
     }

@@ -1,10 +1,12 @@
 //! What the device store holds of the stalls that the device has visited. The encodings are stored.
 
+use std::time::Duration;
+
 use huddle_customer::TrustedRoster;
-use huddle_engine::{Request, SubmissionId};
+use huddle_engine::{Expiry, Request, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult, StallCode,
-    TimestampMs, TopUp,
+    Amount, GroupId, Instant, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult,
+    StallCode, TimestampMs, TopUp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +27,7 @@ pub(crate) enum VisitState {
     Open,
     /// The stall has said so, without a signature.
     Dissolved,
-    /// Its unanswered purchases no longer keep the device from paying at the vendor's other stalls.
+    /// Only the phase shows this. Each purchase has its own [`PurchaseRecord::is_left`].
     Left,
     /// Like `Left`, and the stall is not listed.
     Deleted,
@@ -44,6 +46,9 @@ pub(crate) struct PurchaseRecord {
     pub foreign_result: Option<SaleResult>,
     /// Whether the customer has left the stall since it was signed, and so agreed to pay the vendor again elsewhere.
     pub is_left: bool,
+    /// See [`Expiry::deadline`].
+    #[serde(skip)]
+    pub deadline: Option<Instant>,
 }
 
 /// What a client asked to pay.
@@ -67,6 +72,12 @@ impl Order {
     /// Returns whether it pays a price code, which only its own stall accepts, and only once.
     pub fn has_price(&self) -> bool {
         huddle_types::Price::is_reference(self.memo.as_str())
+    }
+
+    /// Returns whether another stall may be paid instead. Only its own knows whether another device has paid the id, or anybody the
+    /// price code.
+    pub fn is_movable(&self) -> bool {
+        !self.may_be_foreign && !self.has_price()
     }
 
     /// Returns whether another device may have paid it in a way that the stall would not recognize.
@@ -103,8 +114,19 @@ impl PurchaseRecord {
         !self.order.is_independent && (!other.order.is_independent || is_earlier_purchase)
     }
 
-    pub fn new(id: SubmissionId, sequence: u64, order: Order, submitted_ms: TimestampMs) -> Self {
-        Self { id, sequence, order, submitted_ms, progress: Progress::Unsigned, foreign_result: None, is_left: false }
+    /// Returns a purchase that is submitted at `now`, when the wall clock reads `submitted_ms`.
+    pub fn new(id: SubmissionId, sequence: u64, order: Order, now: Instant, submitted_ms: TimestampMs) -> Self {
+        let (progress, deadline) = (Progress::Unsigned, Some(now + Duration::from_secs(order.timeout_s.into())));
+        Self { id, sequence, order, submitted_ms, progress, foreign_result: None, is_left: false, deadline }
+    }
+
+    pub fn get_expiry(&self) -> Expiry {
+        Expiry { submitted_ms: self.submitted_ms, timeout_s: self.order.timeout_s, deadline: self.deadline }
+    }
+
+    /// Returns whether it is signed and has no result.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.progress, Progress::Signed { .. })
     }
 
     /// Returns whether the device is still working toward a result.

@@ -4,9 +4,11 @@
 //! the move. A signed purchase never moves.
 
 use huddle_engine::Request;
-use huddle_types::{GroupId, Instant, StallCode};
+use huddle_types::{Amount, Genesis, GroupId, Instant, StallCode};
 
-use super::records::{Progress, PurchaseRecord};
+use super::funds::Funds;
+use super::records::{Progress, PurchaseRecord, VisitState};
+use super::tables::CustomerTables;
 use super::{State, check_funds, record_code};
 use crate::context::Context;
 use crate::device_store::Row;
@@ -15,12 +17,10 @@ use crate::device_store::Row;
 fn list_movable_purchases(context: &Context, group_id: GroupId, code: &StallCode) -> Vec<PurchaseRecord> {
     let (tables, target_id) = (context.store.lock_tables(), code.genesis.compute_group_id());
     let purchases = tables.customer.get_purchases(group_id);
-    let signed = Vec::from_iter(purchases.iter_open().filter(|each| each.get_request().is_some() && !each.is_left));
-    // Only the silent stall knows whether another device has paid the id, or anybody the price code.
+    let signed = Vec::from_iter(purchases.iter_unanswered().filter(|each| !each.is_left));
     let is_movable = |record: &&PurchaseRecord| {
         !signed.iter().any(|first| record.is_second_attempt_of(first))
-            && !record.order.may_be_foreign
-            && !record.order.has_price()
+            && record.order.is_movable()
             && !tables.customer.get_purchases(target_id).by_id.contains_key(&record.id)
     };
     let mut records = Vec::from_iter(purchases.iter_unsigned().filter(is_movable).cloned());
@@ -28,6 +28,21 @@ fn list_movable_purchases(context: &Context, group_id: GroupId, code: &StallCode
     // A top-up pays only its own stall.
     records.retain(|record| check_funds(context, code, target_id, &record.order, false).is_ok());
     records
+}
+
+/// Returns whether the stalls of `left` and `right` are one, or are failovers for the other or for the same stall.
+pub(crate) fn have_same_origin(left: &Genesis, right: &Genesis) -> bool {
+    let get_origin = |genesis: &Genesis| genesis.get_failover_origin().unwrap_or_else(|| genesis.compute_group_id());
+    get_origin(left) == get_origin(right)
+}
+
+/// Returns the stall with the most top-up value left, and that value, among those that serve beside the stall of `genesis`.
+pub(crate) fn find_top_up_stall(tables: &CustomerTables, genesis: &Genesis) -> Option<(StallCode, Amount)> {
+    let visits = tables.iter_other_visits(genesis).map(|(_, visit)| visit);
+    let visits =
+        visits.filter(|visit| visit.state != VisitState::Dissolved && have_same_origin(&visit.code.genesis, genesis));
+    let values = visits.map(|visit| (&visit.code, Funds::new(&visit.code.genesis, tables, &[]).sum_top_ups()));
+    values.filter(|&(_, value)| value > 0).max_by_key(|&(_, value)| value).map(|(code, value)| (code.clone(), value))
 }
 
 impl State {

@@ -2,14 +2,13 @@
 //!
 //! Each function only plans. It changes a copy of the tickets and returns rows, which the caller commits together.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest, SaleResult,
-    SaleTerms, SecretKey, SourceStatus, TimestampMs,
+    Amount, GroupId, Instant, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest,
+    SaleResult, SaleTerms, SecretKey, SourceStatus, TimestampMs,
 };
 
 use super::funds::Funds;
@@ -21,23 +20,16 @@ pub(super) struct Step<'a> {
     pub group_id: GroupId,
     pub tables: &'a Tables,
     pub tickets: &'a mut Vec<HeldTicket>,
+    pub now: Instant,
     pub now_ms: TimestampMs,
-}
-
-/// Returns the time until `record` lapses at the wall-clock time `now_ms`. A clock that was set back uses it up too.
-pub(super) fn get_remaining_time(record: &PurchaseRecord, now_ms: TimestampMs) -> Duration {
-    let elapsed = Duration::from_millis(now_ms.abs_diff(record.submitted_ms));
-    Duration::from_secs(record.order.timeout_s.into()).saturating_sub(elapsed)
 }
 
 /// Returns the id by which the stall `group_id` knows the purchase of `record`.
 pub(super) fn compute_purchase_id(group_id: &GroupId, device_key: &SecretKey, record: &PurchaseRecord) -> PurchaseId {
-    PurchaseId::compute(
-        group_id,
-        PurchaseTag::compute(device_key, record.id.as_str()),
-        record.order.amount,
-        &record.order.memo,
-    )
+    let repeated = record.get_request().filter(|_| matches!(record.get_result(), Some(SaleResult::Repeated { .. })));
+    let tag =
+        repeated.map_or_else(|| PurchaseTag::compute(device_key, record.id.as_str()), |request| request.terms.tag);
+    PurchaseId::compute(group_id, tag, record.order.amount, &record.order.memo)
 }
 
 /// Returns the key that signs the draws on `source`, if the device has it.
@@ -94,7 +86,9 @@ impl Step<'_> {
                         }
                     }
                     if earlier.is_open() && record.may_be_paid() {
-                        rows.extend(self.refuse_second_attempts(&record));
+                        let attempts =
+                            self.tables.customer.withdraw_second_attempts(self.group_id, &record, self.now_ms);
+                        rows.extend(attempts.into_iter().map(|(id, attempt)| Row::Purchase(id, Box::new(attempt))));
                     }
                     answered.insert(record.id.clone(), record);
                 }
@@ -162,17 +156,6 @@ impl Step<'_> {
         statuses.iter().filter_map(build_row).collect()
     }
 
-    /// Withdraws the purchases that waited for the result of `paid`.
-    fn refuse_second_attempts(&self, paid: &PurchaseRecord) -> Vec<Row> {
-        let unsigned = self.tables.customer.get_purchases(self.group_id).iter_unsigned();
-        let refuse = |record: &PurchaseRecord| {
-            let is_repetition = (record.order.amount, &record.order.memo) == (paid.order.amount, &paid.order.memo);
-            let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
-            self.build_row(record.withdraw(reason, self.now_ms))
-        };
-        unsigned.filter(|record| record.is_second_attempt_of(paid)).map(refuse).collect()
-    }
-
     /// Adds `returns` to the tickets. Returns the rows of those whose secrets a restore has removed.
     fn credit_tickets(self, returns: BTreeMap<PublicKey, Amount>) -> Vec<Row> {
         let mut rows = Vec::new();
@@ -191,6 +174,7 @@ impl Step<'_> {
     /// the funds do not cover keeps waiting. One at a dissolved stall waits for [`Self::store_foreign_results`].
     /// So does one that may be foreign under an imported key, unless `is_index_incomplete`, the stall's answer about that key,
     /// is false. If `is_redirected`, each one that may be foreign is withdrawn: neither stall knows the other's sales.
+    /// A retry is not signed with the tag of its id, so one that may be foreign waits until its id is among `unused_ids`.
     pub fn sign_purchases(
         self,
         state: StallState,
@@ -198,11 +182,12 @@ impl Step<'_> {
         may_gain_funds: bool,
         is_index_incomplete: Option<bool>,
         is_redirected: bool,
+        unused_ids: &BTreeSet<SubmissionId>,
     ) -> Vec<Row> {
-        let (purchases, visit) =
-            (self.tables.customer.get_purchases(self.group_id), &self.tables.customer.visits[&self.group_id]);
-        let mut funds = Funds::new(&visit.code.genesis, purchases, self.tickets);
-        let signed = Vec::from_iter(purchases.iter_open().filter(|record| record.get_request().is_some()));
+        let customer = &self.tables.customer;
+        let (purchases, visit) = (customer.get_purchases(self.group_id), &customer.visits[&self.group_id]);
+        let mut funds = Funds::new(&visit.code.genesis, customer, self.tickets);
+        let signed = Vec::from_iter(purchases.iter_unanswered());
         let awaits_top_up = purchases.top_ups.values().any(|record| record.foreign_use.is_none());
         let awaits_index = self.tables.is_key_imported() && is_index_incomplete != Some(false);
         let min_position = purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
@@ -211,14 +196,21 @@ impl Step<'_> {
             rows.extend(self.tables.build_visit_row(self.group_id, |visit| visit.state = VisitState::Dissolved));
         }
         for record in purchases.iter_unsigned() {
-            let remaining = get_remaining_time(record, self.now_ms);
+            let remaining = record.get_expiry().get_remaining_time(self.now, self.now_ms);
+            let retry_tag = customer.find_retry_tag(&visit.code.genesis, record);
             let withdraw = |reason| Row::Purchase(self.group_id, Box::new(record.withdraw(reason, self.now_ms)));
             let clock_s = match state {
                 _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
                 _ if record.order.may_be_paid_elsewhere() && is_redirected => Err(Rejection::AmbiguousId),
                 _ if record.order.may_be_paid_elsewhere() && awaits_index => continue,
-                _ if signed.iter().any(|first| record.is_second_attempt_of(first)) => continue,
+                _ if signed.iter().any(|first| customer.must_await(record, first)) => continue,
+                _ if record.order.may_be_paid_elsewhere()
+                    && retry_tag.is_some()
+                    && !unused_ids.contains(&record.id) =>
+                {
+                    continue;
+                }
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,
             };
@@ -236,7 +228,7 @@ impl Step<'_> {
                 }
             };
             let terms = SaleTerms {
-                tag: PurchaseTag::compute(device_key, record.id.as_str()),
+                tag: retry_tag.unwrap_or_else(|| PurchaseTag::compute(device_key, record.id.as_str())),
                 memo: record.order.memo.clone(),
                 name: record.order.name.clone(),
                 deadline_s: clock_s.saturating_add(remaining.as_secs() as u32),

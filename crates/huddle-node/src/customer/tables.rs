@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::SubmissionId;
-use huddle_types::{Amount, GroupId, PaymentSource, Position, Rejection, SaleResult};
+use huddle_types::{
+    Amount, Genesis, GroupId, Instant, OrderKey, PaymentSource, Position, PublicKey, Rejection, SaleResult, TimestampMs,
+};
 
 use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord};
 
@@ -20,6 +22,11 @@ pub(crate) struct SourceUse {
     pub refusal_count: u64,
 }
 
+pub(crate) type RefusedSources = BTreeMap<BTreeSet<PaymentSource>, Rejection>;
+
+/// How many purchases of equal sequence a cursor tells apart. Only the merge of two devices gives such purchases.
+const CURSORS_PER_SEQUENCE: u64 = 256;
+
 /// The purchases and top-ups at one stall.
 #[derive(Default)]
 pub(crate) struct StallPurchases {
@@ -29,6 +36,8 @@ pub(crate) struct StallPurchases {
     /// The [open](PurchaseRecord::is_open) purchases, with their sequence.
     open_ids: BTreeSet<(u64, SubmissionId)>,
     pub source_uses: BTreeMap<PaymentSource, SourceUse>,
+    /// Each set of sources of which the stall will always refuse at least one, with its reason.
+    pub refused_sources: RefusedSources,
     /// By series.
     pub top_ups: BTreeMap<u64, TopUpRecord>,
 }
@@ -38,6 +47,7 @@ static NO_PURCHASES: StallPurchases = StallPurchases {
     by_position: BTreeMap::new(),
     open_ids: BTreeSet::new(),
     source_uses: BTreeMap::new(),
+    refused_sources: BTreeMap::new(),
     top_ups: BTreeMap::new(),
 };
 
@@ -47,6 +57,10 @@ pub(crate) struct CustomerTables {
     stalls: BTreeMap<GroupId, StallPurchases>,
     by_sequence: BTreeSet<(u64, GroupId, SubmissionId)>,
     stalls_by_id: BTreeMap<SubmissionId, BTreeSet<GroupId>>,
+    /// The signed attempts of each order, with their sequence.
+    attempts: BTreeMap<OrderKey, BTreeSet<(u64, GroupId, SubmissionId)>>,
+    /// The sets of sources of which some stall has blocked at least one.
+    pub blocked_sources: RefusedSources,
     /// The stalls with an open purchase.
     pub open_stalls: BTreeSet<GroupId>,
 }
@@ -59,6 +73,14 @@ impl StallPurchases {
 
     pub fn iter_unsigned(&self) -> impl Iterator<Item = &PurchaseRecord> {
         self.iter_open().filter(|record| record.progress == Progress::Unsigned)
+    }
+
+    pub fn iter_unanswered(&self) -> impl Iterator<Item = &PurchaseRecord> {
+        self.iter_open().filter(|record| record.is_unanswered())
+    }
+
+    pub fn count_open(&self) -> usize {
+        self.open_ids.len()
     }
 
     pub fn get_source_use(&self, source: &PaymentSource) -> SourceUse {
@@ -104,7 +126,58 @@ impl StallPurchases {
     }
 }
 
+/// Returns the sources of `record`, if the stall has refused one of them for a cause that never ends.
+fn find_refused_sources(record: &PurchaseRecord) -> Option<(BTreeSet<PaymentSource>, Rejection)> {
+    use Rejection::{DepositUsed, TicketBlocked, TicketUsed, TicketVisitLimit};
+    let reason = match record.get_result()? {
+        SaleResult::Rejected { reason: reason @ (TicketBlocked | TicketUsed | DepositUsed), .. } => reason,
+        SaleResult::SourceClosed => TicketVisitLimit,
+        _ => return None,
+    };
+    Some((record.get_request()?.terms.draws.iter().map(|draw| draw.source).collect(), reason))
+}
+
+pub(crate) fn get_vendor(genesis: &Genesis) -> Option<PublicKey> {
+    genesis.extension.vendor.as_ref().map(|proof| proof.key)
+}
+
 impl CustomerTables {
+    /// Returns whether `other_id` is a visited stall of `vendor`.
+    pub fn is_visit_of_vendor(&self, other_id: GroupId, vendor: Option<PublicKey>) -> bool {
+        vendor.is_some() && self.visits.get(&other_id).is_some_and(|visit| get_vendor(&visit.code.genesis) == vendor)
+    }
+
+    /// Iterates over the other visited stalls of the vendor of `genesis`, including deleted ones.
+    pub fn iter_other_visits(&self, genesis: &Genesis) -> impl Iterator<Item = (GroupId, &VisitRecord)> + use<'_> {
+        let (group_id, vendor) = (genesis.compute_group_id(), get_vendor(genesis));
+        let is_other = move |visit: &(GroupId, &VisitRecord)| {
+            vendor.is_some() && visit.0 != group_id && get_vendor(&visit.1.code.genesis) == vendor
+        };
+        self.visits.iter().map(|(&id, visit)| (id, visit)).filter(is_other)
+    }
+
+    /// Iterates over the open purchases at the stall of `genesis` and at the other stalls of its vendor.
+    pub fn iter_open_at_vendor(&self, genesis: &Genesis) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> + use<'_> {
+        let (group_id, vendor) = (genesis.compute_group_id(), get_vendor(genesis));
+        let stall_ids =
+            self.open_stalls.iter().filter(move |&&id| id == group_id || self.is_visit_of_vendor(id, vendor));
+        stall_ids.flat_map(|&id| self.get_purchases(id).iter_open().map(move |record| (id, record)))
+    }
+
+    /// Iterates over the signed attempts of the order of `record`, oldest first. If `record` is signed, it is one of them.
+    pub fn iter_attempts(&self, record: &PurchaseRecord) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> + use<'_> {
+        let keys = record.get_request().and_then(|request| self.attempts.get(&request.terms.get_order_key()));
+        keys.into_iter().flatten().map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]))
+    }
+
+    /// Starts the timeouts of the stored purchases. The wall clock reads `now_ms` at `now`.
+    pub fn start_timeouts(&mut self, now: Instant, now_ms: TimestampMs) {
+        for record in self.stalls.values_mut().flat_map(|stall| stall.by_id.values_mut()).filter(|each| each.is_open())
+        {
+            record.deadline = record.get_expiry().start(now, now_ms).deadline;
+        }
+    }
+
     pub fn get_purchases(&self, group_id: GroupId) -> &StallPurchases {
         self.stalls.get(&group_id).unwrap_or(&NO_PURCHASES)
     }
@@ -126,20 +199,21 @@ impl CustomerTables {
             .unwrap_or((group_id, record))
     }
 
-    /// Iterates over the purchases whose sequence is below `end`, newest first.
-    pub fn iter_latest_purchases(&self, end: u64) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> {
+    /// Iterates over the purchases whose cursor is below `end`, newest first, each with that cursor.
+    pub fn iter_latest_purchases(&self, end: u64) -> impl Iterator<Item = (u64, GroupId, &PurchaseRecord)> {
         let lowest_id = "-".parse().expect("it is a valid id");
-        let keys = self.by_sequence.range(..(end, GroupId([0; 32]), lowest_id)).rev();
-        keys.map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]))
+        let keys = self.by_sequence.range(..(end / CURSORS_PER_SEQUENCE + 1, GroupId([0; 32]), lowest_id)).rev();
+        let assign_cursor = |cursor: &mut u64, (sequence, group_id, id): &(u64, GroupId, SubmissionId)| {
+            *cursor = (*cursor).min((sequence + 1) * CURSORS_PER_SEQUENCE).saturating_sub(1);
+            Some((*cursor, *group_id, &self.stalls[group_id].by_id[id]))
+        };
+        keys.scan(u64::MAX, assign_cursor).filter(move |&(cursor, ..)| cursor < end)
     }
 
-    /// Iterates over the purchases under `id` at every stall.
-    pub fn iter_purchases_with_id(&self, id: &SubmissionId) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> {
-        self.stalls_by_id
-            .get(id)
-            .into_iter()
-            .flatten()
-            .map(move |group_id| (*group_id, &self.stalls[group_id].by_id[id]))
+    /// Iterates over the stalls at which the purchase `id` is or may be paid.
+    pub fn iter_stalls_that_may_have_paid(&self, id: &SubmissionId) -> impl Iterator<Item = GroupId> {
+        let group_ids = self.stalls_by_id.get(id).into_iter().flatten().copied();
+        group_ids.filter(move |group_id| self.stalls[group_id].by_id[id].may_be_paid())
     }
 
     pub fn get_next_sequence(&self) -> u64 {
@@ -154,7 +228,18 @@ impl CustomerTables {
             stall.update_source_uses(previous, u64::saturating_sub);
             stall.open_ids.remove(&(previous.sequence, id.clone()));
             self.by_sequence.remove(&(previous.sequence, group_id, id.clone()));
+            if let Some(request) = previous.get_request() {
+                let attempts = self.attempts.entry(request.terms.get_order_key()).or_default();
+                attempts.remove(&(previous.sequence, group_id, id.clone()));
+            }
         }
+        if let Some(request) = record.get_request() {
+            let attempts = self.attempts.entry(request.terms.get_order_key()).or_default();
+            attempts.insert((record.sequence, group_id, id.clone()));
+        }
+        let refusal = find_refused_sources(record);
+        self.blocked_sources.extend(refusal.clone().filter(|(_, reason)| *reason == Rejection::TicketBlocked));
+        stall.refused_sources.extend(refusal);
         stall.update_source_uses(record, u64::saturating_add);
         stall.open_ids.extend(record.is_open().then(|| (record.sequence, id.clone())));
         stall.by_position.extend(record.get_outcome().map(|(position, _)| (position, id.clone())));

@@ -114,12 +114,16 @@ impl VisitReader<'_> {
         }
     }
 
+    /// Returns the position after that of the last purchase.
+    pub fn get_history_end(&self) -> Position {
+        self.purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1)
+    }
+
     pub fn get_status(&self) -> Status {
         let (genesis, roster) = (self.get_genesis(), self.visit.roster.as_ref());
         let voters = roster.map_or_else(|| vec![genesis.founder], |roster| roster.get_voters().as_slice().to_vec());
         let quorum = huddle_types::get_quorum(voters.len()) as u32;
         let pending_count = self.list_pending_submissions().len() as u32;
-        let length = self.purchases.by_position.last_key_value().map_or(0, |(position, _)| position + 1);
         Status {
             continuation: None,
             group_id: self.group_id,
@@ -134,7 +138,7 @@ impl VisitReader<'_> {
             is_current: true,
             epoch: roster.map_or(self.visit.code.epoch, |roster| roster.get_epoch()).into(),
             height: 0,
-            log_head: LogHead { length, root: Hash::ZERO },
+            log_head: LogHead { length: self.get_history_end(), root: Hash::ZERO },
             missing_entry_count: 0,
             is_restoring_log: false,
             has_unconfirmed_copy: false,
@@ -155,17 +159,18 @@ impl VisitReader<'_> {
 
     /// The balance is what is left of the top-ups. The tickets' value is not part of it.
     pub fn get_balance(&self) -> Balance {
-        let remaining = Funds::new(self.get_genesis(), self.purchases, &[]).sum_top_ups();
+        let remaining = Funds::new(self.get_genesis(), self.tables, &[]).sum_top_ups();
         let top_up_uses =
             self.purchases.source_uses.iter().filter(|(source, _)| matches!(source, PaymentSource::TopUp { .. }));
         let held: Amount = top_up_uses.map(|(_, used)| used.held).sum();
+        let is_unanswered = self.purchases.iter_unanswered().next().is_some();
+        let is_refund_possible = self.purchases.has_refundable_value() || !self.purchases.top_ups.is_empty();
         Balance {
             final_balance: (remaining + held) as i64,
             pending_outgoing: self.purchases.iter_open().map(|record| record.order.amount).sum(),
             spendable: if self.visit.state == VisitState::Dissolved { 0 } else { remaining },
-            is_current: self.is_refreshed
-                || !self.purchases.has_refundable_value() && self.purchases.top_ups.is_empty(),
-            is_refreshing: self.is_refreshing,
+            is_current: !is_unanswered && (self.is_refreshed || !is_refund_possible),
+            is_refreshing: self.is_refreshing || self.is_refreshed && is_unanswered,
         }
     }
 
@@ -220,16 +225,16 @@ impl VisitReader<'_> {
         records.into_iter().map(|record| self.build_submission_view(record)).filter(is_selected).collect()
     }
 
-    /// Reads the purchases that have a position. An ascending read stops where an unanswered request may still get one, so
-    /// that a stream skips none.
-    pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
+    /// Reads the purchases that have a position. With `is_resumable`, an ascending read stops where an unanswered request may
+    /// still get one, so that a later read from its cursor skips none.
+    pub fn read_history(&self, query: PageQuery, is_resumable: bool) -> Result<EntryPage> {
         query.check_limit()?;
         let by_position = &self.purchases.by_position;
         let positions: Vec<_> = if query.is_descending {
             by_position.range(..query.cursor).rev().take(query.limit).collect()
         } else {
             let end = self.purchases.iter_open().filter_map(|record| match record.progress {
-                Progress::Signed { min_position, .. } => Some(min_position),
+                Progress::Signed { min_position, .. } if is_resumable => Some(min_position),
                 _ => None,
             });
             let end = end.min().unwrap_or(Position::MAX).max(query.cursor);
@@ -250,7 +255,11 @@ impl VisitReader<'_> {
     /// Like [`Self::read_history`], but fails if another device of the key may have made a purchase here. No stall lists
     /// a customer's purchases, so a retry cannot succeed.
     pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
-        if self.may_lack_purchases { Err(crate::Error::PurchasesOfOtherDevice) } else { self.read_history(query) }
+        if self.may_lack_purchases {
+            Err(crate::Error::PurchasesOfOtherDevice)
+        } else {
+            self.read_history(query, false)
+        }
     }
 
     fn build_entry(&self, position: Position, record: &PurchaseRecord) -> EntryView {
@@ -298,7 +307,12 @@ impl VisitReader<'_> {
     }
 }
 
-fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &PurchaseRecord) -> PurchaseView {
+fn build_purchase_view(
+    tables: &CustomerTables,
+    group_id: GroupId,
+    visit: &VisitRecord,
+    record: &PurchaseRecord,
+) -> PurchaseView {
     let genesis = &visit.code.genesis;
     PurchaseView {
         id: record.id.clone(),
@@ -321,6 +335,8 @@ fn build_purchase_view(group_id: GroupId, visit: &VisitRecord, record: &Purchase
         order_number: get_order_number(record),
         refunded_amount: record.get_refunded_amount().unwrap_or(0),
         reason: get_reason(record),
+        is_left: record.is_left,
+        duplicate_of: tables.find_original(group_id, record).map(|original| original.id.clone()),
     }
 }
 
@@ -334,14 +350,14 @@ pub(crate) fn list_purchases(
     PageQuery { cursor, limit, is_descending: true }.check_limit()?;
     let tables = context.store.lock_tables();
     let mut page = PurchasePage { purchases: Vec::new(), next_cursor: cursor };
-    for (stall_id, record) in tables.customer.iter_latest_purchases(cursor) {
+    for (record_cursor, stall_id, record) in tables.customer.iter_latest_purchases(cursor) {
         // A purchase that has moved is listed at both stalls, and once in the list of all.
         let is_selected = group_id.map_or(!matches!(record.progress, Progress::Moved(_)), |id| id == stall_id);
         let (stall_id, record) = tables.customer.resolve_purchase(stall_id, record);
         let visit = tables.customer.visits.get(&stall_id);
         let Some(visit) = visit.filter(|_| is_selected) else { continue };
-        page.purchases.push(build_purchase_view(stall_id, visit, record));
-        page.next_cursor = record.sequence;
+        page.purchases.push(build_purchase_view(&tables.customer, stall_id, visit, record));
+        page.next_cursor = record_cursor;
         if page.purchases.len() == limit {
             break;
         }
@@ -358,8 +374,9 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
     for &group_id in &tables.customer.open_stalls {
         let Some(visit) = tables.customer.visits.get(&group_id) else { continue };
         let records = tables.customer.get_purchases(group_id).iter_open();
-        open_purchases
-            .extend(records.map(|record| (record.sequence, visit.state, build_purchase_view(group_id, visit, record))));
+        open_purchases.extend(records.map(|record| {
+            (record.sequence, visit.state, build_purchase_view(&tables.customer, group_id, visit, record))
+        }));
     }
     open_purchases.sort_by_key(|(sequence, ..)| *sequence);
     let mut sums = BTreeMap::<_, (Amount, Amount)>::new();
@@ -371,7 +388,10 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
     for (.., view) in open_purchases.iter().filter(|(.., view)| view.state == PurchaseState::Unanswered) {
         sums.entry((view.currency.clone(), view.decimal_places)).or_default().1 += view.amount;
     }
-    let purchase = open_purchases.into_iter().rfind(|(_, state, _)| *state == VisitState::Open).map(|(.., view)| view);
+    let purchase = open_purchases
+        .into_iter()
+        .rfind(|(_, state, view)| *state != VisitState::Dissolved && !view.is_left)
+        .map(|(.., view)| view);
     let next_action = if purchase.is_some() {
         NextAction::StayNearStall
     } else if sums.values().any(|&(spendable, _)| spendable > 0) {

@@ -1,8 +1,8 @@
 //! The calls that a visited stall answers from the device's own purchases, and any other group from its engine.
 
 use huddle_engine::{
-    Balance, Engine, EntryPage, Error as EngineError, MemberView, PageQuery, Phase, Request, Status, SubmissionId,
-    SubmissionState, SubmissionView,
+    Balance, Engine, Error as EngineError, MemberView, Phase, Request, Status, SubmissionId, SubmissionState,
+    SubmissionView,
 };
 use huddle_ledger::Proof;
 use huddle_types::{Instant, StallCode};
@@ -10,6 +10,7 @@ use huddle_types::{Instant, StallCode};
 use super::Group;
 use crate::customer::{Order, VisitReader, VisitState};
 use crate::error::{Error, Result};
+use crate::purchase_check::NewPurchase;
 
 impl Group {
     /// Returns whether the device is only a customer of this stall, and has no store of it.
@@ -22,11 +23,20 @@ impl Group {
         self.is_visit() || self.has_visit() && self.read(|engine, _| Ok(engine.has_ended())).unwrap_or(false)
     }
 
-    fn has_visit(&self) -> bool {
+    /// Returns whether the device has visited this stall, and has no store of it or only that of a refused join.
+    pub(crate) fn has_only_visit(&self) -> bool {
+        self.is_visit() || self.has_visit() && self.is_join_rejected().unwrap_or(false)
+    }
+
+    pub(crate) fn is_join_rejected(&self) -> Result<bool> {
+        self.read(|engine, now| Ok(engine.get_status(now).fault.is_some_and(|fault| fault.code == "join_rejected")))
+    }
+
+    pub(crate) fn has_visit(&self) -> bool {
         self.is_visit() || self.0.context.store.lock_tables().is_visit_listed(self.0.id)
     }
 
-    fn read_visit<T>(&self, query: impl FnOnce(&VisitReader) -> Result<T>) -> Result<T> {
+    pub(super) fn read_visit<T>(&self, query: impl FnOnce(&VisitReader) -> Result<T>) -> Result<T> {
         self.0.context.customer.read_visit(&self.0.context, self.0.id, query)
     }
 
@@ -40,7 +50,7 @@ impl Group {
 
     /// Returns a summary of this node and the group.
     pub fn get_status(&self) -> Result<Status> {
-        let status = match self.is_visit() {
+        let status = match self.has_only_visit() {
             true => self.read_visit(|visit| Ok(visit.get_status())),
             false => self.read(|engine, now| Ok(engine.get_status(now))),
         };
@@ -49,7 +59,21 @@ impl Group {
 
     /// Returns this account's final and spendable balance. At a visited stall that is what is left of its top-ups.
     pub fn get_balance(&self) -> Result<Balance> {
-        self.dispatch_query(|visit| Ok(visit.get_balance()), |engine| Ok(engine.get_balance()))
+        if self.has_only_visit() {
+            return self.read_visit(|visit| Ok(visit.get_balance()));
+        }
+        let (account, has_ended) = self.read(|engine, _| Ok((engine.get_balance(), engine.has_ended())))?;
+        if !self.has_visit() {
+            return Ok(account);
+        }
+        let visit = self.read_visit(|visit| Ok(visit.get_balance()))?;
+        Ok(Balance {
+            final_balance: account.final_balance.saturating_add(visit.final_balance),
+            pending_outgoing: account.pending_outgoing.saturating_add(visit.pending_outgoing),
+            spendable: if has_ended { visit.spendable } else { account.spendable },
+            is_current: account.is_current && visit.is_current,
+            is_refreshing: account.is_refreshing || visit.is_refreshing,
+        })
     }
 
     /// Returns what a purchase can spend before it draws on tickets.
@@ -59,18 +83,27 @@ impl Group {
 
     /// Lists the accounts that are not archived. A customer of a visited stall knows only the till, and not its balance.
     pub fn list_members(&self) -> Result<Vec<MemberView>> {
-        if self.is_visit() {
+        if self.has_only_visit() {
             self.read_visit(|visit| Ok(visit.list_members()))
         } else {
             self.read(|engine, _| Ok(engine.list_members()))
         }
     }
 
-    pub(super) fn find_visit_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
+    pub(crate) fn find_visit_submission(&self, id: &SubmissionId) -> Result<Option<SubmissionView>> {
         match self.has_visit().then(|| self.read_visit(|visit| Ok(visit.find_submission(id)))) {
             None | Some(Err(Error::UnknownGroup(_))) => Ok(None),
             Some(result) => result,
         }
+    }
+
+    /// Returns whether the visit has `id`, or must get the payment or top-up `request` because no store takes it.
+    pub(super) fn is_submission_for_visit(&self, id: &SubmissionId, request: &Request) -> Result<bool> {
+        let is_for_customer =
+            matches!(request, Request::Purchase { .. } | Request::Transfer { .. } | Request::TopUp { .. });
+        Ok(self.is_visit()
+            || self.find_visit_submission(id)?.is_some()
+            || is_for_customer && self.uses_visit() && !self.has_submission(id.clone(), request.clone())?)
     }
 
     /// Returns the submission with this `id`.
@@ -108,22 +141,6 @@ impl Group {
     pub fn list_failed_submissions(&self) -> Result<Vec<SubmissionView>> {
         let is_failed = |view: &SubmissionView| view.state == SubmissionState::Failed;
         self.dispatch_query(|visit| Ok(visit.list_submissions(is_failed)), Engine::list_failed_submissions)
-    }
-
-    /// Reads a page of the final entries that involve this account. At a visited stall those are the device's purchases,
-    /// each with the sum of its refunds.
-    pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
-        self.dispatch_query(|visit| visit.read_history(query), |engine| engine.read_history(query))
-    }
-
-    pub(crate) fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
-        let is_key_imported = self.0.context.store.lock_tables().is_key_imported();
-        let read_from_engine = |engine: &Engine| {
-            let page = engine.read_submitted_entries(query)?;
-            let is_incomplete = engine.may_hide_submitted_entries(is_key_imported);
-            if is_incomplete { Err(EngineError::LogUnavailable { position: 0 }) } else { Ok(page) }
-        };
-        self.dispatch_query(|visit| visit.read_submitted_entries(query), read_from_engine)
     }
 
     /// Returns the proof file of the final entry at `position`.
@@ -169,7 +186,8 @@ impl Group {
         visit_command: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
         let result = if self.is_visit() { Ok(()) } else { self.update(engine_command) };
-        if self.uses_visit() { visit_command() } else { result }
+        let visit_result = if self.has_visit() { visit_command() } else { Ok(()) };
+        if self.uses_visit() { visit_result } else { result.and(visit_result) }
     }
 
     /// Submits a purchase, a transfer to the till or a top-up as a customer. Transfers are independent of each other.
@@ -185,28 +203,38 @@ impl Group {
             let code = self.read_visit(|visit| Ok(visit.get_visit().code.clone()))?;
             let is_independent = matches!(request, Request::Transfer { .. });
             let order = Order::new(request, "", code.genesis.founder, is_independent)?;
-            self.wait_for_refresh(&code, id, &order).await?;
-            let _guard = context.stalls.lock_purchases();
-            if let Some(vendor) = code.genesis.extension.vendor.as_ref().filter(|_| self.get_submission(id).is_err()) {
-                context.stalls.supersede_purchases(vendor.key, self.0.id, id)?;
-            }
             // An id belongs to the group that the caller has named.
-            context.customer.submit_purchase(context, &code, id, order, true)?;
+            self.submit_order(&code, id, order, true).await?;
         }
         self.get_submission(id)
     }
 
-    /// Waits up to 3 s for this visited stall, if only a refund or another device's payment can give the purchase `id` a result.
-    pub(crate) async fn wait_for_refresh(&self, code: &StallCode, id: &SubmissionId, order: &Order) -> Result<()> {
+    /// Stores `order` under `id` at this visited stall, whose verified code is `code`. It first waits up to 3 s for the vendor's
+    /// stalls, if only a refund or another device's payment can give the purchase a result.
+    pub(crate) async fn submit_order(
+        &self,
+        code: &StallCode,
+        id: &SubmissionId,
+        order: Order,
+        is_new_id: bool,
+    ) -> Result<()> {
         let context = &self.0.context;
-        if let Some(deadline) = context.customer.refresh_before_purchase(context, code, id, order)? {
+        if let Some(deadline) = context.customer.refresh_before_purchase(context, code, id, &order)? {
+            let mut changes = context.customer.changes.subscribe();
             // A later refresh must not prolong the wait.
-            let is_done = |visit: &VisitReader| {
-                !visit.get_balance().is_refreshing || context.environment.read_monotonic() >= deadline
-            };
-            self.wait_for_visit(|visit| is_done(visit).then_some(())).await?;
+            while context.customer.is_refreshing(context, code, &order)
+                && context.environment.read_monotonic() < deadline
+            {
+                changes.changed().await.expect("the context owns the sender");
+            }
         }
-        Ok(())
+        let (genesis, request, is_further_order) = (&code.genesis, &order.request.clone(), order.is_independent);
+        let purchase = NewPurchase { genesis, id, request, is_member: false, is_new_id, is_further_order };
+        let _guard = context.stalls.lock_purchases();
+        if self.find_visit_submission(id)?.is_none() {
+            purchase.check_stores(context)?;
+        }
+        context.customer.submit_purchase(context, code, &purchase, order)
     }
 
     /// Waits until the group's phase satisfies `is_expected`, and returns it.

@@ -119,16 +119,18 @@ impl Node {
         self.device.proof_carrier.lock().save_blocks(store)
     }
 
-    /// Returns a group other than `group_id` in which `request` was submitted under `id`, even if its store is deleted or lost.
+    /// Returns a group other than `group_id` in which `request` was submitted under `id`, even if its store is deleted or lost, or
+    /// a visited stall that may be paid under `id`.
     pub fn find_deleted_submission(
         &self,
         group_id: GroupId,
         id: SubmissionId,
         request: Request,
     ) -> Result<Option<GroupId>> {
-        let fingerprints = Engine::compute_submission_fingerprints(id, request);
+        let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request);
         let tables = self.device.context.store.lock_tables();
-        Ok(tables.iter_submission_groups(&fingerprints).find(|&other_id| other_id != group_id))
+        let visited_ids = tables.customer.iter_stalls_that_may_have_paid(&id);
+        Ok(tables.iter_submission_groups(&fingerprints).chain(visited_ids).find(|&other_id| other_id != group_id))
     }
 }
 

@@ -37,20 +37,11 @@ impl Node {
     /// Until then it cannot tell whether an id was used there. An archive or a visited stall from another device's backup
     /// never can.
     pub fn list_unsynced_groups(&self) -> Vec<GroupId> {
-        let mut ids =
-            Vec::from_iter(self.list_groups().iter().filter(|group| self.is_unsynced(group)).map(Group::get_id));
+        let mut ids = Vec::from_iter(self.list_groups().iter().filter(|group| group.is_unsynced()).map(Group::get_id));
         ids.extend(self.device.context.store.lock_tables().iter_unsynced_visits());
         ids.sort_unstable();
         ids.dedup();
         ids
-    }
-
-    pub(super) fn is_unsynced(&self, group: &Group) -> bool {
-        let tables = self.device.context.store.lock_tables();
-        let (is_imported, is_moved_archive) =
-            (tables.is_group_imported(group.get_id()), tables.is_archive_moved(group.get_id()));
-        drop(tables);
-        is_moved_archive || group.read(|engine, _| Ok(engine.may_lack_submissions(is_imported))).unwrap_or(false)
     }
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group

@@ -1,7 +1,7 @@
 //! The calls of a customer: pay a stall's code, and read the purchases, the balance and the next action.
 
 use huddle_engine::{
-    CustomerSummary, Engine, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
+    CustomerSummary, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
 };
 use huddle_ledger::Proof;
 use huddle_types::{CustomerCode, GroupId, SaleReceipt};
@@ -54,38 +54,33 @@ impl Node {
         let request = Request::Purchase { payee: genesis.founder, amount, reference, ticket, timeout_s };
         // The stall accepts a ticket either through an account or through requests.
         if let Ok(group) = self.get_stored_group(group_id)
+            && group.find_visit_submission(&id)?.is_none()
             && group.read(|engine, _| Ok(!engine.has_ended() || engine.has_submission(id.clone(), request.clone())?))?
         {
-            if group.get_submission(&id).is_err() {
-                self.check_other_groups(genesis, &id, &request, is_new_id)?;
-            }
-            end_sleep(&group)?;
-            return group.submit_async(id, request).await;
+            return self.submit_member_purchase(&group, id, request, options).await;
         }
         self.check_unknown_code(code)?;
         let order =
             Order { may_be_foreign: !is_new_id, ..Order::new(request, name, genesis.founder, is_further_order)? };
         let visit = Group::from_visit(group_id, context.clone());
-        if visit.get_submission(&id).is_err() {
-            self.check_member_submissions(group_id, &id, &order.request)?;
-        }
-        visit.wait_for_refresh(&code.stall, &id, &order).await?;
-        let _guard = context.stalls.lock_purchases();
-        if visit.get_submission(&id).is_err() {
-            self.check_other_groups(genesis, &id, &order.request, is_new_id)?;
-        }
-        context.customer.submit_purchase(context, &code.stall, &id, order, is_new_id)?;
+        visit.submit_order(&code.stall, &id, order, is_new_id).await?;
         visit.get_submission(&id)
     }
 
-    /// Refuses the new purchase `id` if a lost or deleted store of `group_id` has submitted it as a member. The stall does
-    /// not relate a member's entry to a customer's request.
-    fn check_member_submissions(&self, group_id: GroupId, id: &SubmissionId, request: &Request) -> Result<()> {
-        let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
-        if self.device.context.store.lock_tables().iter_submission_groups(&fingerprints).any(|each| each == group_id) {
-            return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id });
+    /// Wakes `group`, and submits the purchase `request` through its account.
+    pub(super) async fn submit_member_purchase(
+        &self,
+        group: &Group,
+        id: SubmissionId,
+        request: Request,
+        options: PurchaseOptions,
+    ) -> Result<SubmissionView> {
+        end_sleep(group)?;
+        // The device may have paid here without an account before.
+        if group.has_visit() {
+            self.device.context.customer.refresh_stall(&self.device.context, group.get_id())?;
         }
-        Ok(())
+        group.submit_to_engine(id, request, &[], options).await
     }
 
     /// Verifies `code`, unless the device has stored the same one.

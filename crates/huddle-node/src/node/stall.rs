@@ -6,6 +6,7 @@ use huddle_engine::{
 use huddle_types::{Genesis, GroupId, VendorIdentity};
 
 use super::Node;
+use crate::customer::find_top_up_stall;
 use crate::error::{Error, Result};
 use crate::group::Group;
 use crate::known_stalls::KnownStalls;
@@ -134,7 +135,11 @@ impl Node {
         // A deleted visit keeps its top-ups.
         let group =
             self.get_group(group_id).unwrap_or_else(|_| Group::from_visit(group_id, self.device.context.clone()));
-        let spendable_balance = group.get_purchase_funds().unwrap_or(0);
+        // A purchase that only such a top-up covers moves to its stall.
+        let can_move = matches!(code, ScannedCode::Customer(_)) && code.get_price().is_none();
+        let top_up_stall =
+            find_top_up_stall(&self.device.context.store.lock_tables().customer, genesis).filter(|_| can_move);
+        let spendable_balance = group.get_purchase_funds().unwrap_or(0).max(top_up_stall.map_or(0, |(_, value)| value));
         Ok(CodePreview {
             group_id,
             settings: genesis.into(),

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_engine::{
-    Engine, EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionView,
-    TicketStore,
+    EntryPage, Error as EngineError, HeldTicket, PageQuery, Phase, Request, SubmissionId, SubmissionView, TicketStore,
 };
 use huddle_ledger::{Proof, mark_ticket_evidence, verify_proof_file};
 use huddle_types::{
@@ -13,9 +12,9 @@ use huddle_types::{
 };
 
 use super::Node;
-use crate::customer::check_other_visits;
 use crate::error::{Error, PathContext, Result};
 use crate::group::Group;
+use crate::purchase_check::NewPurchase;
 
 /// The optional terms of [`Node::pay_stall_with_options`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,7 +28,7 @@ pub struct PurchaseOptions {
     /// redirect to a failover stall withdraws the purchase as `ambiguous_id`.
     pub is_new_id: bool,
     /// Whether the purchase is a further order, and no second attempt. At a visited stall it then neither replaces nor
-    /// awaits the pending ones.
+    /// awaits the pending ones. An account refuses it with `purchase_pending` while it has one.
     pub is_further_order: bool,
 }
 
@@ -173,91 +172,31 @@ impl Node {
         id: SubmissionId,
         amount: u64,
         reference: String,
-        PurchaseOptions { ticket, timeout_s, is_new_id, .. }: PurchaseOptions,
+        options: PurchaseOptions,
     ) -> Result<SubmissionView> {
+        let PurchaseOptions { ticket, timeout_s, is_new_id, is_further_order } = options;
         let request = Request::Purchase { payee: code.genesis.founder, amount, reference, ticket, timeout_s };
         if let Ok(group) = self.get_group(code.genesis.compute_group_id())
             && let Ok(existing) = group.get_submission(&id)
         {
-            if !group.is_visit() {
+            if !group.has_only_visit() {
                 self.replace_invite(&group, code)?;
                 group.add_addresses(&code.addresses)?;
                 existing.is_in_progress().then(|| end_sleep(&group)).transpose()?;
             }
             return group.submit_async(id, request).await;
         }
-        self.check_other_groups(&code.genesis, &id, &request, is_new_id)?;
-        if let Some(vendor) = &code.genesis.extension.vendor {
-            check_other_visits(&self.device.context, vendor.key, code.genesis.compute_group_id(), &id, is_new_id)?;
+        // A refused purchase must not join. The submission repeats the check under the lock.
+        NewPurchase {
+            genesis: &code.genesis,
+            id: &id,
+            request: &request,
+            is_member: true,
+            is_new_id,
+            is_further_order,
         }
-        let group = self.join_group(code, name)?;
-        end_sleep(&group)?;
-        group.submit_async(id, request).await
-    }
-
-    /// Refuses the new purchase `id` if another stall of the vendor of `genesis`, of which this device has or had a store,
-    /// has a pending purchase or may have been paid under `id`, or if a deleted visit of this stall may have paid under `id`.
-    pub(super) fn check_other_groups(
-        &self,
-        genesis: &Genesis,
-        id: &SubmissionId,
-        request: &Request,
-        is_new_id: bool,
-    ) -> Result<()> {
-        let group_id = genesis.compute_group_id();
-        let tables = self.device.context.store.lock_tables();
-        if tables.customer.get_purchases(group_id).by_id.get(id).is_some_and(|record| record.may_be_paid()) {
-            return Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id });
-        }
-        drop(tables);
-        if let Some(vendor) = &genesis.extension.vendor {
-            self.device.context.stalls.supersede_purchases(vendor.key, group_id, id)?;
-        }
-        match self.find_purchase_at_other_stall(genesis, id, request, is_new_id)? {
-            Some(group_id) => Err(Error::PurchaseAtOtherStall { id: id.clone(), group_id }),
-            None => Ok(()),
-        }
-    }
-
-    /// Returns another stall of the vendor of `genesis` in which a lost store or another device may have paid under `id`.
-    /// Release 0.4 did not record the vendor of a group whose store is gone, so such a group counts if `genesis` replaces a stall.
-    fn find_purchase_at_other_stall(
-        &self,
-        genesis: &Genesis,
-        id: &SubmissionId,
-        request: &Request,
-        is_new_id: bool,
-    ) -> Result<Option<GroupId>> {
-        let Some(vendor) = &genesis.extension.vendor else { return Ok(None) };
-        let own_id = genesis.compute_group_id();
-        // Whether a lost store of each running group may have paid this vendor under `id`.
-        let mut candidates = BTreeMap::from([(own_id, false)]);
-        for group in self.list_groups().into_iter().filter(|group| group.get_id() != own_id) {
-            let Ok(status) = group.get_status() else { continue };
-            candidates.insert(status.group_id, false);
-            let Some(stall) = status.stall.filter(|stall| stall.vendor == Some(vendor.key)) else { continue };
-            if group.read(|engine, _| engine.get_submission(id)).is_ok() {
-                continue;
-            }
-            candidates.insert(status.group_id, true);
-            let mut request = request.clone();
-            if let Request::Purchase { payee, .. } = &mut request {
-                *payee = stall.till;
-            }
-            if !is_new_id && self.is_unsynced(&group)
-                || group.read(|engine, _| engine.has_submission(id.clone(), request))?
-            {
-                return Ok(Some(status.group_id));
-            }
-        }
-        let tables = self.device.context.store.lock_tables();
-        let is_candidate = |&group_id: &GroupId| {
-            (candidates.get(&group_id).copied())
-                .or_else(|| tables.is_stall_of_vendor(group_id, vendor.key))
-                .unwrap_or(vendor.previous_group.is_some())
-        };
-        let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request.clone());
-        Ok(tables.iter_submission_groups(&fingerprints).find(is_candidate))
+        .check_as_member(&self.device.context)?;
+        self.submit_member_purchase(&self.join_group(code, name)?, id, request, options).await
     }
 
     /// Returns the admission from the secret of `invite`, or from the oldest ticket with value left. If the group refuses
