@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 
 use crate::Rng;
+use crate::disk_fault::DiskFault;
 use crate::scheduler::{DeviceId, Scheduler, State};
 
 /// The wall clock at the start of each run: 2027-01-01.
@@ -75,7 +76,8 @@ impl Environment for SimulatedEnvironment {
 
 impl Worker for SimulatedEnvironment {
     fn submit_job(&self, job: Job) -> io::Result<()> {
-        let latency = self.commit_latency;
+        let fault = self.scheduler.lock_state().disk_faults.get(&self.device_id).copied();
+        let latency = self.commit_latency + fault.map_or(Duration::ZERO, DiskFault::get_sync_delay);
         self.scheduler.update_process(self.device_id, |process, now| process.jobs.push_back((now + latency, job)));
         Ok(())
     }

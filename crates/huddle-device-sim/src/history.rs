@@ -6,6 +6,7 @@ use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, Su
 use huddle_types::{PublicKey, TopUp};
 
 use crate::oracles::requests::SentRequests;
+use crate::storage_workload::DeviceFacts;
 use crate::world::{DeviceId, GroupIndex, UserId};
 
 /// A payment or refund under one id, however often and wherever its user has sent it.
@@ -98,6 +99,7 @@ pub struct History {
     pub top_ups: Vec<(UserId, GroupIndex, TopUp)>,
     /// What is left of each user's top-ups at each stall that could tell its last device after the healing.
     pub top_up_balances: BTreeMap<(UserId, GroupIndex), i64>,
+    pub device_facts: DeviceFacts,
     pub sent_requests: SentRequests,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }

@@ -8,6 +8,7 @@
 
 mod actions;
 mod disk;
+mod disk_fault;
 mod environment;
 mod faults;
 mod healing;
@@ -19,6 +20,7 @@ mod report;
 mod scenarios;
 mod scheduler;
 mod setup;
+mod storage_workload;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -27,6 +29,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 pub use report::{Report, sum_counts};
+pub use storage_workload::FIRST_STORAGE_SEED;
 use world::World;
 
 type Rng = rand::rngs::Xoshiro256PlusPlus;
@@ -41,9 +44,10 @@ pub fn run_seed(seed: u64) -> Report {
     let mut world = setup::create_world(seed);
     let result = catch_unwind(AssertUnwindSafe(|| {
         setup::populate_world(&mut world);
-        take_random_steps(&mut world);
+        take_random_steps(&mut world, seed);
         healing::heal_world(&mut world);
         oracles::check_final_state(&mut world);
+        storage_workload::oracles::check_blocked_tickets(&mut world);
     }));
     if let Err(panic) = result {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
@@ -52,11 +56,12 @@ pub fn run_seed(seed: u64) -> Report {
     std::mem::take(&mut world.report)
 }
 
-fn take_random_steps(world: &mut World) {
+fn take_random_steps(world: &mut World, seed: u64) {
     // A run without some kinds of steps reaches states that those would end early.
     let mut steps = Vec::from_iter(actions::COMMON_ACTIONS);
     steps.extend(actions::ACTIONS.iter().filter(|_| world.rng.random_bool(0.75)));
     steps.extend(faults::FAULTS.iter().filter(|_| world.rng.random_bool(0.55)));
+    steps.extend(storage_workload::STEPS.iter().filter(|_| seed >= FIRST_STORAGE_SEED));
     for _ in 0..world.rng.random_range(20..80) {
         let planned_step = world.planned_steps.pop_front();
         world.is_focus_fixed = planned_step.is_some();

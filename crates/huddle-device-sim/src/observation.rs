@@ -17,6 +17,8 @@ pub fn observe_devices(world: &mut World) {
         for group in world.query_node(device, list_groups).unwrap_or_default() {
             match world.query_node(device, |_| group.get_status()) {
                 Some(Ok(status)) => observe_group(world, device, &status),
+                // A store does not open while its disk fails.
+                Some(Err(_)) if world.has_failing_disk(device) => {}
                 Some(Err(error)) => world.report_violation("availability", format_args!("device{device}: {error}")),
                 None => {}
             }
@@ -73,6 +75,7 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
         }
     }
     oracles::accusations::check_status(world, device, group, status);
+    crate::storage_workload::oracles::observe_stall(world, device, group, status);
     observe_entries(world, device, group);
     for index in 0..world.history.submissions.len() {
         let submission = &world.history.submissions[index];

@@ -1,16 +1,19 @@
 //! Virtual time: delivers frames, fires timers and runs commits for every device, in a deterministic order.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_node::{Device, Frame, Job};
 use huddle_radio::{Delivery, Placement, Radio};
+use huddle_store::FileOperation;
 use huddle_types::{GroupId, GroupKey, Instant, PeerId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::disk::save_crash_image;
+use crate::disk_fault::DiskFault;
 
 /// A device's index, which is also its radio station's id.
 pub type DeviceId = usize;
@@ -50,6 +53,8 @@ pub struct State {
     pub customer_frames: Vec<(DeviceId, GroupId, Vec<u8>)>,
     /// The key of each group that a device has opened, with which the oracles decrypt those datagrams.
     pub group_keys: BTreeMap<GroupId, GroupKey>,
+    /// The faults of the devices' disks, which outlast a restart.
+    pub disk_faults: BTreeMap<DeviceId, DiskFault>,
     /// The device whose code is running.
     active_device: Option<DeviceId>,
 }
@@ -97,6 +102,7 @@ impl Scheduler {
             processes: Vec::new(),
             customer_frames: Vec::new(),
             group_keys: BTreeMap::new(),
+            disk_faults: BTreeMap::new(),
             active_device: None,
         }))
     }
@@ -141,6 +147,13 @@ impl Scheduler {
                 process.has_crashed = true;
             }
         });
+    }
+
+    /// Fails `operation` on the file at `path` if the disk of the device whose code is running has such a fault.
+    pub fn check_disk(&self, path: &Path, operation: FileOperation) -> io::Result<()> {
+        let state = self.lock_state();
+        let fault = state.active_device.and_then(|id| state.disk_faults.get(&id));
+        fault.map_or(Ok(()), |fault| fault.check_operation(path, operation))
     }
 
     /// Handles the next input. Returns false, with the time at `limit`, if there is none until then.

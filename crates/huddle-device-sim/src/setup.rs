@@ -35,6 +35,10 @@ pub fn create_world_with_radio(mut rng: Rng, config: RadioConfig) -> World {
     let scheduler = Arc::new(Scheduler::new(Radio::new(config, rng.random()).expect("the settings are valid")));
     let observed_scheduler = scheduler.clone();
     huddle_store::set_sync_observer(Some(Box::new(move || observed_scheduler.handle_crash_point())));
+    let faulty_scheduler = scheduler.clone();
+    huddle_store::set_fault_injector(Some(Box::new(move |path, operation| {
+        faulty_scheduler.check_disk(path, operation)
+    })));
     let (vendors, users, devices, groups) = Default::default();
     let (focused_user, planned_steps, is_focus_fixed, repairs, history, report) = Default::default();
     let mut world = World {

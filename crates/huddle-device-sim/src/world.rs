@@ -330,6 +330,7 @@ impl Drop for World {
     /// Breaks the reference cycles between the scheduler and the devices.
     fn drop(&mut self) {
         huddle_store::set_sync_observer(None);
+        huddle_store::set_fault_injector(None);
         let _processes = Vec::from_iter(self.scheduler.lock_state().processes.iter_mut().map(Option::take));
         self.devices.iter().flat_map(|device| &device.node).for_each(Node::close);
     }

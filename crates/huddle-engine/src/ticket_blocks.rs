@@ -1,4 +1,6 @@
 //! Has the group order the revocations and double-draw proofs that the device brings from elsewhere.
+//!
+//! Invariant: this voter carries no draw on a ticket that the device knows to be blocked, unless the ledger rejects it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +15,39 @@ use crate::node_view::NodeView;
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a `Leave` waits for the blocks, of which a device can hold thousands.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// With less room in the ledger, unordered blocks may fill it first, so a draw waits until its own block has executed.
+const MIN_FREE_BLOCK_COUNT: usize = 256;
+
+/// Why a voter must not carry an item yet. Its sender repeats it.
+pub(crate) struct WithheldItem {
+    /// What makes the ledger reject the item, once that has executed.
+    pub prerequisite: Option<Item>,
+}
+
+/// Returns the key of each ticket on which `item` draws, with the deadline of that payment if it has one.
+fn list_drawn_tickets(item: &Item, operations: &[Operation]) -> Vec<(PublicKey, Option<u32>)> {
+    let mut tickets = Vec::new();
+    if let Item::Sale(request) = item {
+        for draw in &request.terms.draws {
+            if let PaymentSource::Ticket(key) = draw.source {
+                tickets.push((key, Some(request.terms.deadline_s)));
+            }
+        }
+    }
+    // A refund repeats the draws of its payment.
+    for operation in
+        operations.iter().filter(|each| each.as_transfer().is_some_and(|each| each.get_original().is_none()))
+    {
+        let deadline_s =
+            if let Operation::Purchase(purchase) = operation { Some(purchase.terms.deadline_s) } else { None };
+        tickets.extend(operation.get_draws().iter().map(|draw| (draw.ticket.key, deadline_s)));
+    }
+    tickets
+}
+
+fn list_operations(ledger: &Ledger, item: &Item) -> Vec<Operation> {
+    ledger.expand_entries(item).map(|signed| signed.entries.operations).unwrap_or_default()
+}
 
 #[derive(Default)]
 pub(crate) struct TicketBlocks {
@@ -73,7 +108,7 @@ impl TicketBlocks {
         }
     }
 
-    /// Returns a queued or listed block that must execute before the carried `item`, and that `payload` lacks.
+    /// Returns a queued or stored block that must execute before the carried `item`, and that `payload` lacks.
     ///
     /// A draw follows its ticket's block. A sole voter orders all its blocks before an invited member's `Join`, because
     /// that member may become a carrier, and may not hold them.
@@ -84,26 +119,58 @@ impl TicketBlocks {
         item: &Item,
         payload: &Payload,
     ) -> Option<Item> {
-        let issuer = &node.ledger.genesis().issuer;
-        let ticket_store = ticket_store.filter(|store| store.has_block_list(issuer));
-        if self.queue.is_empty() && ticket_store.is_none() {
+        if !self.has_blocks(node.ledger, ticket_store) {
             return None;
         }
-        let sale_draws = if let Item::Sale(request) = item { &request.terms.draws[..] } else { &[] };
-        let operations = node.ledger.expand_entries(item).map(|signed| signed.entries.operations).unwrap_or_default();
-        let mut keys = Vec::from_iter(operations.iter().flat_map(Operation::get_draws).map(|draw| draw.ticket.key));
-        for draw in sale_draws {
-            keys.extend(if let PaymentSource::Ticket(key) = draw.source { Some(key) } else { None });
-        }
+        let operations = list_operations(node.ledger, item);
         let is_invited_join = |operation: &Operation| matches!(operation, Operation::Join(join) if matches!(join.admission.credential, Credential::Invite(_)));
         let needs_all = node.ledger.roster().voters.len() == 1 && operations.iter().any(is_invited_join);
-        let queued =
-            self.queue.iter().filter(|(key, _)| needs_all || keys.contains(key)).map(|(_, block)| block.clone());
-        let listed = keys
-            .iter()
-            .flat_map(|key| ticket_store.into_iter().flat_map(|store| store.list_listed_blocks(issuer, key)));
-        (queued.chain(listed.map(|revocation| Item::RevokeTicket(Box::new(revocation)))))
+        let queued = self.queue.iter().filter(|_| needs_all).map(|(_, block)| block.clone());
+        let keys = list_drawn_tickets(item, &operations).into_iter().map(|(key, _)| key);
+        (queued.chain(keys.filter_map(|key| self.find_block(node, ticket_store, &key))))
             .find(|block| !payload.items.contains(block) && node.ledger.has_effect(block))
+    }
+
+    /// Returns `Some` if `item` draws on a blocked ticket, and no block in the same event is certain to reject it. It can be
+    /// carried once the ledger blocks that ticket, or once the group's clock has passed its deadline.
+    pub fn screen_item(
+        &self,
+        node: NodeView,
+        ticket_store: Option<&dyn TicketStore>,
+        item: &Item,
+    ) -> Option<WithheldItem> {
+        if !self.has_blocks(node.ledger, ticket_store) {
+            return None;
+        }
+        let (ledger, issuer) = (node.ledger, &node.ledger.genesis().issuer);
+        let screen_draw = |(key, deadline_s): (PublicKey, Option<u32>)| {
+            let has_lapsed = |clock_s: i64| deadline_s.is_some_and(|deadline_s| clock_s > deadline_s.into());
+            if ledger.is_ticket_blocked(&key) || has_lapsed(ledger.get_block_clock_s().into()) {
+                return None;
+            }
+            let block = self.find_block(node, ticket_store, &key);
+            let is_withheld = match &block {
+                Some(block) => ledger.count_free_blocks() < MIN_FREE_BLOCK_COUNT || !ledger.has_effect(block),
+                None => ticket_store.is_some_and(|store| store.is_blocked_by_other_stall(issuer, &key)),
+            };
+            // Any block advances the group's clock.
+            let clock_item = node.read_voter_clock_s().is_some_and(has_lapsed).then_some(Item::RequestCheckpoint);
+            is_withheld.then(|| WithheldItem {
+                prerequisite: block.into_iter().chain(clock_item).find(|each| ledger.has_effect(each)),
+            })
+        };
+        list_drawn_tickets(item, &list_operations(ledger, item)).into_iter().find_map(screen_draw)
+    }
+
+    fn has_blocks(&self, ledger: &Ledger, ticket_store: Option<&dyn TicketStore>) -> bool {
+        !self.queue.is_empty() || ticket_store.is_some_and(|store| store.has_blocks(&ledger.genesis().issuer))
+    }
+
+    /// Returns an authentic revocation or proof of the ticket with `key`.
+    fn find_block(&self, node: NodeView, ticket_store: Option<&dyn TicketStore>, key: &PublicKey) -> Option<Item> {
+        let queued = self.queue.iter().filter(|(each, _)| each == key).map(|(_, block)| block.clone());
+        let stored = ticket_store.into_iter().flat_map(|store| store.list_blocks(&node.ledger.genesis().issuer, key));
+        queued.chain(stored).find(|block| !matches!(block, Item::RevokeTicket(order) if !order.verify(node.verifier)))
     }
 
     pub fn has_unordered_block(&self, node: NodeView) -> bool {

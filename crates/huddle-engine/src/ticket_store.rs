@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use huddle_types::{
-    Account, Amount, BearerTicket, BlockSegment, GroupId, Hash, PublicKey, SignedRange, TicketRevocation,
+    Account, Amount, BearerTicket, BlockSegment, Genesis, GroupId, Hash, Item, PublicKey, SignedRange, TicketRevocation,
 };
 use serde::{Deserialize, Serialize};
 
@@ -187,7 +187,7 @@ pub(crate) struct FinalState<'a> {
     pub is_v3: bool,
 }
 
-/// Durable storage of a device's tickets. An engine calls it synchronously, before a draw leaves the device.
+/// Durable storage of a device's tickets, ticket blocks and known stalls. An engine keeps no copy of them. It calls it synchronously, before a draw leaves the device.
 pub trait TicketStore: Send + Sync {
     /// Returns the tickets, oldest first.
     fn list_tickets(&self) -> Vec<HeldTicket>;
@@ -203,12 +203,30 @@ pub trait TicketStore: Send + Sync {
         false
     }
 
-    /// Returns the entries of that list that may revoke the ticket with `key`. The caller verifies them.
-    fn list_listed_blocks(&self, _issuer: &PublicKey, _key: &PublicKey) -> Vec<TicketRevocation> {
+    /// Returns whether [`Self::list_blocks`] or [`Self::is_blocked_by_other_stall`] may name any ticket of `issuer`.
+    fn has_blocks(&self, _issuer: &PublicKey) -> bool {
+        false
+    }
+
+    /// Returns the revocations and proofs that may block the ticket with `key`. The caller verifies the revocations.
+    fn list_blocks(&self, _issuer: &PublicKey, _key: &PublicKey) -> Vec<Item> {
         Vec::new()
     }
 
-    /// Returns the ids of the segments of that list that the device holds.
+    /// Returns whether one of the device's stalls blocks the ticket with `key`, in a record that the device may lack.
+    fn is_blocked_by_other_stall(&self, _issuer: &PublicKey, _key: &PublicKey) -> bool {
+        false
+    }
+
+    /// Returns the genesis records of the stalls of `vendor` of whose staff the device is or was.
+    fn list_known_stalls(&self, _vendor: &PublicKey) -> Vec<Genesis> {
+        Vec::new()
+    }
+
+    /// Records that the device, as staff, has left the vendor's stall `group`, or that it `is_dissolved`. Calls repeat.
+    fn record_stall_end(&self, _group: &GroupId, _is_dissolved: bool) {}
+
+    /// Returns the ids of the segments of the block list of `issuer` that the device holds.
     fn list_block_segment_ids(&self, _issuer: &PublicKey) -> BTreeSet<Hash> {
         BTreeSet::new()
     }

@@ -3,9 +3,11 @@
 //! From version 3 on, an account is never credited an offset below [`Account::get_next_offset`]. Any final state
 //! therefore bounds for good what the group holds of the offsets below it, which lets the holder spend the rest.
 
+use std::collections::BTreeSet;
+
 use huddle_types::{
-    Account, AccountId, Amount, Balance, DoubleDrawProof, Draw, FundingSource, PublicKey, PurchaseTerms, RecordBody,
-    Rejection, Ticket, TicketDraws, TicketRevocation, Transfer,
+    Account, AccountId, Amount, Balance, DoubleDrawProof, Draw, Fingerprint, FundingSource, PublicKey, PurchaseTerms,
+    RecordBody, Rejection, Ticket, TicketDraws, TicketRevocation, Transfer,
 };
 
 use crate::Ledger;
@@ -188,9 +190,19 @@ impl Ledger {
         ensure(revocation.verify(&*self.verifier), Rejection::InvalidTicket)
     }
 
+    /// Returns the [fingerprints](Self::compute_fingerprint) of the blocked tickets.
+    pub fn get_blocked_fingerprints(&self) -> &BTreeSet<Fingerprint> {
+        &self.state.blocked_tickets
+    }
+
+    /// Returns how many more tickets the group can block.
+    pub fn count_free_blocks(&self) -> usize {
+        MAX_BLOCKED_TICKETS.saturating_sub(self.state.blocked_tickets.len())
+    }
+
     fn check_can_block(&self, key: &PublicKey) -> Result<(), Rejection> {
         ensure(!self.is_ticket_blocked(key), Rejection::TicketBlocked)?;
-        ensure(self.state.blocked_tickets.len() < MAX_BLOCKED_TICKETS, Rejection::LimitReached)
+        ensure(self.count_free_blocks() > 0, Rejection::LimitReached)
     }
 
     pub(crate) fn block_ticket(&mut self, proof: &DoubleDrawProof) {

@@ -1,85 +1,77 @@
-//! The segments of the issuers' block lists, one file each in the data directory. The set only grows.
+//! The device store's segments of block lists, and the blocks that it knows only by a stall's fingerprints. Both only grow.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
 
 use huddle_types::{
-    BlockSegment, DirectVerifier, Hash, KeyPrefix, PublicKey, Signature, TicketRevocation, codec, get_key_prefix,
+    BlockSegment, Fingerprint, GroupId, Hash, KeyPrefix, PublicKey, Signature, TicketRevocation, get_key_prefix,
 };
-use parking_lot::{Mutex, RwLock};
-
-use crate::directory::{create_directory_durably, list_paths, write_private_file};
-use crate::error::Result;
-
-const DIRECTORY_NAME: &str = "blocks";
 
 #[derive(Default)]
 struct IssuerBlocks {
-    segment_ids: BTreeSet<Hash>,
+    segments: BTreeMap<Hash, BlockSegment>,
+    /// The entries of all `segments`.
     entries: BTreeSet<(KeyPrefix, Signature)>,
+    /// By the stall whose ledger holds them.
+    fingerprints: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
 }
 
+#[derive(Default)]
 pub(crate) struct BlockStore {
-    directory: PathBuf,
-    by_issuer: RwLock<BTreeMap<PublicKey, IssuerBlocks>>,
-    /// A collector and other staff can deliver one segment at the same time.
-    write_lock: Mutex<()>,
+    by_issuer: BTreeMap<PublicKey, IssuerBlocks>,
 }
 
 impl BlockStore {
-    /// Skips a damaged file, whose segment the next collector delivers again.
-    pub fn open(data_directory: &Path) -> Self {
-        let store = Self {
-            directory: data_directory.join(DIRECTORY_NAME),
-            by_issuer: RwLock::default(),
-            write_lock: Mutex::default(),
-        };
-        for path in list_paths(&store.directory).unwrap_or_default() {
-            let segment = std::fs::read(&path).ok().and_then(|bytes| codec::decode::<BlockSegment>(&bytes).ok());
-            match segment.filter(|segment| segment.verify(&DirectVerifier)) {
-                Some(segment) => store.insert_segment(&segment),
-                None => tracing::warn!(path = %path.display(), "skipped a damaged segment of a block list"),
-            }
-        }
-        store
-    }
-
-    fn insert_segment(&self, segment: &BlockSegment) {
-        let (id, mut by_issuer) = (segment.compute_id(), self.by_issuer.write());
-        let blocks = by_issuer.entry(segment.issuer).or_default();
-        blocks.segment_ids.insert(id);
+    /// Adds the verified `segment`, and returns whether it is new.
+    pub fn insert_segment(&mut self, segment: &BlockSegment) -> bool {
+        let blocks = self.by_issuer.entry(segment.issuer).or_default();
         blocks.entries.extend(&segment.entries);
+        blocks.segments.insert(segment.compute_id(), segment.clone()).is_none()
     }
 
-    /// Durably stores the verified `segment`.
-    pub fn save_segment(&self, segment: &BlockSegment) -> Result<()> {
-        let (id, _guard) = (segment.compute_id(), self.write_lock.lock());
-        if !self.list_segment_ids(&segment.issuer).contains(&id) {
-            create_directory_durably(&self.directory)?;
-            write_private_file(&self.directory.join(id.to_string()), &codec::encode(segment))?;
-            self.insert_segment(segment);
-        }
-        Ok(())
+    /// Records that the stall `group_id` of `issuer` blocks the ticket with `fingerprint`, and returns whether that is new.
+    pub fn insert_fingerprint(&mut self, issuer: PublicKey, group_id: GroupId, fingerprint: Fingerprint) -> bool {
+        self.by_issuer.entry(issuer).or_default().fingerprints.entry(group_id).or_default().insert(fingerprint)
     }
 
-    /// Returns the encoding of the stored segment `id`.
-    pub fn read_segment(&self, id: &Hash) -> Option<Vec<u8>> {
-        std::fs::read(self.directory.join(id.to_string())).ok()
+    pub fn find_segment(&self, id: &Hash) -> Option<&BlockSegment> {
+        self.by_issuer.values().find_map(|blocks| blocks.segments.get(id))
     }
 
+    /// Returns whether there is a segment or a fingerprint of `issuer`.
     pub fn has_issuer(&self, issuer: &PublicKey) -> bool {
-        self.by_issuer.read().contains_key(issuer)
+        self.by_issuer.contains_key(issuer)
+    }
+
+    pub fn has_segments(&self, issuer: &PublicKey) -> bool {
+        self.by_issuer.get(issuer).is_some_and(|blocks| !blocks.segments.is_empty())
     }
 
     pub fn list_segment_ids(&self, issuer: &PublicKey) -> BTreeSet<Hash> {
-        self.by_issuer.read().get(issuer).map(|blocks| blocks.segment_ids.clone()).unwrap_or_default()
+        self.by_issuer.get(issuer).into_iter().flat_map(|blocks| blocks.segments.keys().copied()).collect()
     }
 
     /// Returns a revocation for each entry with the prefix of `key`. Only its signature shows whether it is that ticket's.
     pub fn list_candidates(&self, issuer: &PublicKey, key: &PublicKey) -> Vec<TicketRevocation> {
-        let (by_issuer, prefix) = (self.by_issuer.read(), get_key_prefix(key));
+        let prefix = get_key_prefix(key);
         let range = (prefix, Signature([0; 64]))..=(prefix, Signature([u8::MAX; 64]));
-        let entries = by_issuer.get(issuer).into_iter().flat_map(|blocks| blocks.entries.range(range.clone()));
+        let entries = self.by_issuer.get(issuer).into_iter().flat_map(|blocks| blocks.entries.range(range.clone()));
         entries.map(|&(_, signature)| TicketRevocation { issuer: *issuer, key: *key, signature }).collect()
+    }
+
+    /// Returns whether a segment holds `revocation`.
+    pub fn is_listed(&self, revocation: &TicketRevocation) -> bool {
+        let entry = (get_key_prefix(&revocation.key), revocation.signature);
+        self.by_issuer.get(&revocation.issuer).is_some_and(|blocks| blocks.entries.contains(&entry))
+    }
+
+    /// Returns whether a stall of `issuer` has the fingerprint of the ticket with `key`.
+    pub fn has_fingerprint(&self, issuer: &PublicKey, key: &PublicKey) -> bool {
+        let mut stalls = self.by_issuer.get(issuer).into_iter().flat_map(|blocks| &blocks.fingerprints);
+        stalls.any(|(group_id, fingerprints)| fingerprints.contains(&Fingerprint::compute(group_id, &key.0)))
+    }
+
+    pub fn contains_fingerprint(&self, issuer: &PublicKey, group_id: &GroupId, fingerprint: &Fingerprint) -> bool {
+        let fingerprints = self.by_issuer.get(issuer).and_then(|blocks| blocks.fingerprints.get(group_id));
+        fingerprints.is_some_and(|fingerprints| fingerprints.contains(fingerprint))
     }
 }

@@ -13,13 +13,13 @@ use parking_lot::{Mutex, RwLock};
 
 pub(crate) use self::stores::{OpenError, add_counter};
 use crate::context::Context;
-use crate::device_store::{DeviceStore, Durability, Row};
+use crate::device_store::DeviceStore;
 use crate::directory::{DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, check_existence, load_key, store_key};
 use crate::environment::{Environment, Worker};
 use crate::error::Result;
 use crate::failover::Failover;
 use crate::group::{Group, MIN_PAUSE};
-use crate::migration::migrate_grow_only_files;
+use crate::migration::{migrate_block_files, migrate_grow_only_files};
 use crate::node::NodeConfig;
 use crate::proof_carrier::ProofCarrier;
 use crate::quota::enforce_quota;
@@ -76,21 +76,17 @@ impl Device {
         let has_stored_key = check_existence(&key_path)?;
         let secret_key =
             if has_stored_key { load_key(&key_path)? } else { SecretKey::from_seed(environment.generate_seed()) };
-        let state_directory = StateDirectory::open(config.state_directory, &secret_key.get_public_key())?;
+        let state_directory =
+            StateDirectory::open(config.state_directory, &secret_key.get_public_key(), has_stored_key)?;
         if !has_stored_key {
             store_key(&key_path, &secret_key)?;
         }
         let (clock_offset_ms, counters) = Default::default();
         let (state_path, data_path) = (state_directory.get_path(), &config.data_directory);
         let store = Arc::new(DeviceStore::open(state_path, data_path));
-        if has_stored_key
-            && state_directory.is_new
-            && let Err(error) = store.merge_rows([Row::ImportedKey], Durability::Synced)
-        {
-            tracing::warn!(%error, "failed to record that the key is from another device");
-        }
         let tickets = Arc::new(TicketFile::open(store.clone(), state_path, data_path));
-        if let Err(error) = migrate_grow_only_files(&store, state_path, data_path) {
+        let results = [migrate_grow_only_files(&store, state_path, data_path), migrate_block_files(&store, data_path)];
+        for error in results.into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "failed to convert the files of an earlier release");
         }
         let context = Arc::new(Context {

@@ -4,6 +4,9 @@
 //! device. Opening merges the two by [`Tables::merge_row`], and reads are served from memory, so they also work on a
 //! full disk.
 //!
+//! A row that a call acknowledges or a statement attests becomes visible only once it is durable: [`DeviceStore::commit_rows`]
+//! and [`DeviceStore::commit_new_rows`]. [`DeviceStore::merge_rows`] is for facts that another file holds too.
+//!
 //! If the file is damaged, or another node with this key has it, the export takes its role for everything but tickets.
 
 mod replica;
@@ -19,13 +22,13 @@ use std::sync::Arc;
 
 use huddle_engine::FailureStore;
 use huddle_types::{EntryTag, GroupId};
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
 pub(crate) use self::replica::Durability;
 use self::replica::Replica;
-pub(crate) use self::tables::{Row, StallRecord, SubmissionFingerprint, Tables, TicketRecord};
+pub(crate) use self::tables::{Row, StallEnd, StallRecord, SubmissionFingerprint, Tables, TicketRecord};
 use crate::directory::create_private_file;
 use crate::error::{PathContext, Result};
 
@@ -35,10 +38,14 @@ pub(crate) const EXPORT_FILE_NAME: &str = "device-export.redb";
 const LOCK_FILE_NAME: &str = "tickets.lock";
 pub(crate) const TICKET_REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 
-pub(crate) struct DeviceStore(Mutex<State>);
+pub(crate) struct DeviceStore {
+    /// Held during each change, and locked before `tables`.
+    files: Mutex<Files>,
+    /// Never held during a write, so that no engine waits for a sync to read it.
+    tables: Mutex<Tables>,
+}
 
-struct State {
-    tables: Tables,
+struct Files {
     /// The file in the state directory, or why it is unavailable.
     primary: Result<Replica, String>,
     /// `None` once the store is closed.
@@ -91,70 +98,81 @@ impl DeviceStore {
             rows.retain(|row| exported_tables.insert_row(row));
             export.queue_rows(&rows);
         }
-        let mut state = State { tables, primary, export: Some(export), lock_file };
-        if let Err(error) = state.write_replicas(&[], Durability::Synced) {
+        let mut files = Files { primary, export: Some(export), lock_file };
+        if let Err(error) = files.write_replicas(&[], Durability::Synced) {
             tracing::warn!(%error, "failed to write the device store");
         }
-        Self(Mutex::new(state))
+        Self { files: Mutex::new(files), tables: Mutex::new(tables) }
     }
 
     /// Refuses all later writes, and lets another node open the store.
     pub fn close(&self) {
-        let state = &mut *self.0.lock();
-        (state.primary, state.export) = (Err(crate::device::CLOSED_REASON.to_owned()), None);
-        if let Some(Err(error)) = state.lock_file.take().map(|file| flock(&file, FlockOperation::Unlock)) {
+        let files = &mut *self.files.lock();
+        (files.primary, files.export) = (Err(crate::device::CLOSED_REASON.to_owned()), None);
+        if let Some(Err(error)) = files.lock_file.take().map(|file| flock(&file, FlockOperation::Unlock)) {
             tracing::warn!(%error, "failed to unlock the device store");
         }
     }
 
     /// Fails with the cause if the file in the state directory is unavailable. Only that file proves a ticket's usage.
     pub fn check_primary(&self) -> Result<(), String> {
-        self.0.lock().primary.as_ref().map(drop).map_err(String::clone)
+        self.files.lock().primary.as_ref().map(drop).map_err(String::clone)
     }
 
     /// Locks the tables for reading. Do not call into a group meanwhile, because engines call this store.
-    pub fn lock_tables(&self) -> MappedMutexGuard<'_, Tables> {
-        MutexGuard::map(self.0.lock(), |state| &mut state.tables)
+    pub fn lock_tables(&self) -> MutexGuard<'_, Tables> {
+        self.tables.lock()
     }
 
-    /// Inserts or replaces `rows` in one durable transaction. After an error they are not visible, but a restart may
-    /// find all of them.
+    /// Inserts or replaces `rows` in one durable transaction. After an error they are not visible, and a restart may find
+    /// all of them only if no later write has succeeded.
     pub fn commit_rows(&self, rows: &[Row]) -> Result<()> {
-        let state = &mut *self.0.lock();
-        if let Err(error) = state.write_replicas(rows, Durability::Synced) {
-            // A request that a failed sync left in the file must not outlast the next use of its offsets.
-            if !matches!(&error, crate::Error::File { cause, .. } if cause.kind() == io::ErrorKind::StorageFull) {
-                let current_rows = Vec::from_iter(rows.iter().filter_map(|row| state.tables.find_spending_row(row)));
-                state.primary.iter_mut().for_each(|primary| primary.queue_rows(&current_rows));
-            }
-            return Err(error);
-        }
-        rows.iter().for_each(|row| _ = state.tables.insert_row(row));
+        self.write_and_insert_rows(&mut self.files.lock(), rows, Durability::Synced)
+    }
+
+    /// Like [`Self::commit_rows`], for those of `rows` that a merge would take.
+    pub fn commit_new_rows(&self, rows: impl IntoIterator<Item = Row>, durability: Durability) -> Result<()> {
+        let (mut files, tables) = (self.files.lock(), self.tables.lock());
+        let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| tables.resolve_row(row)));
+        drop(tables);
+        self.write_and_insert_rows(&mut files, &new_rows, durability)
+    }
+
+    fn write_and_insert_rows(&self, files: &mut Files, rows: &[Row], durability: Durability) -> Result<()> {
+        files.write_replicas(rows, durability)?;
+        let mut tables = self.tables.lock();
+        rows.iter().for_each(|row| _ = tables.insert_row(row));
         Ok(())
     }
 
     /// Merges `rows` into the tables, and writes what is new. After an error they stay visible, and each later write
     /// retries them.
     pub fn merge_rows(&self, rows: impl IntoIterator<Item = Row>, durability: Durability) -> Result<()> {
-        let state = &mut *self.0.lock();
-        let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| state.tables.merge_row(row)));
-        state.primary.iter_mut().chain(&mut state.export).for_each(|replica| replica.queue_rows(&new_rows));
-        state.write_replicas(&[], durability)
+        let (mut files, mut tables) = (self.files.lock(), self.tables.lock());
+        let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| tables.merge_row(row)));
+        drop(tables);
+        files.iter_replicas().for_each(|replica| replica.queue_rows(&new_rows));
+        files.write_replicas(&[], durability)
     }
 
     /// Inserts or replaces `rows` in the tables. The next write stores them.
     pub fn stage_rows(&self, rows: impl IntoIterator<Item = Row>) {
-        let state = &mut *self.0.lock();
-        let new_rows = Vec::from_iter(rows.into_iter().filter(|row| state.tables.insert_row(row)));
-        state.primary.iter_mut().chain(&mut state.export).for_each(|replica| replica.queue_rows(&new_rows));
+        let (mut files, mut tables) = (self.files.lock(), self.tables.lock());
+        let new_rows = Vec::from_iter(rows.into_iter().filter(|row| tables.insert_row(row)));
+        files.iter_replicas().for_each(|replica| replica.queue_rows(&new_rows));
+    }
+
+    /// Writes the rows that either file lacks, if there are any.
+    pub fn write_queued_rows(&self) -> Result<()> {
+        let mut files = self.files.lock();
+        let has_rows = files.iter_replicas().any(|replica| replica.has_queued_rows());
+        if has_rows { files.write_replicas(&[], Durability::Synced) } else { Ok(()) }
     }
 
     /// Fails unless both the file and its export durably hold every row.
     pub fn sync_replicas(&self) -> Result<()> {
         self.check_primary().map_err(huddle_engine::Error::Storage)?;
-        let state = &mut *self.0.lock();
-        let mut replicas = state.primary.iter_mut().chain(&mut state.export);
-        replicas.try_for_each(|replica| replica.write_rows(&[], Durability::Synced))
+        self.files.lock().iter_replicas().try_for_each(|replica| replica.write_rows(&[], Durability::Synced))
     }
 
     /// Records the `fingerprints` of submissions in `group_id`.
@@ -173,7 +191,11 @@ impl DeviceStore {
     }
 }
 
-impl State {
+impl Files {
+    fn iter_replicas(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.primary.iter_mut().chain(&mut self.export)
+    }
+
     /// Writes the queued rows and `rows`. A failure of the export counts only while it is the only replica.
     fn write_replicas(&mut self, rows: &[Row], durability: Durability) -> Result<()> {
         let export =

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use huddle_store::notify_sync_observer;
+use huddle_store::{FileOperation, check_injected_fault, notify_sync_observer};
 use huddle_types::{GroupId, PublicKey, SecretKey};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -14,6 +14,8 @@ use crate::error::{Error, PathContext, Result};
 
 /// Name of the file in the data directory that holds the device's secret key.
 pub const KEY_FILE_NAME: &str = "identity.key";
+/// Marks a state directory whose key is from another device, until the device store has recorded that.
+pub(crate) const IMPORTED_KEY_FILE_NAME: &str = "imported-key";
 const LOCK_FILE_NAME: &str = "lock";
 const GROUPS_DIRECTORY_NAME: &str = "groups";
 
@@ -143,19 +145,25 @@ impl DataDirectory {
 /// The part of the state directory that belongs to one key. A restore of the data directory leaves it unchanged.
 pub(crate) struct StateDirectory {
     path: PathBuf,
-    /// Whether this start created it.
-    pub is_new: bool,
 }
 
 impl StateDirectory {
-    /// Creates the directory of `key` in `root`, or in the platform's state directory.
-    pub fn open(root: Option<PathBuf>, key: &PublicKey) -> Result<Self> {
+    /// Creates the directory of `key` in `root`, or in the platform's state directory. If `is_key_stored`, the key is from
+    /// another device, and the directory appears together with [`IMPORTED_KEY_FILE_NAME`], so that no crash separates them.
+    pub fn open(root: Option<PathBuf>, key: &PublicKey, is_key_stored: bool) -> Result<Self> {
         let default_root = || Some(dirs::state_dir().filter(|_| cfg!(target_os = "linux"))?.join("huddle"));
         let path = root.or_else(default_root).ok_or(Error::NoStateDirectory)?.join(key.to_string());
+        if is_key_stored && !check_existence(&path)? {
+            let new_path = path.with_added_extension("new");
+            let result = create_directory_durably(&new_path)
+                .and_then(|()| write_private_file(&new_path.join(IMPORTED_KEY_FILE_NAME), &[]))
+                .and_then(|()| rename_durably(&new_path, &path));
+            // Another node with this key may have started at the same time.
+            result.or_else(|error| if path.exists() { Ok(()) } else { Err(error) })?;
+        }
         // A counter that a power loss removed would make an intact store look restored.
-        let is_new = !check_existence(&path)?;
         create_directory_durably(&path)?;
-        Ok(Self { path, is_new })
+        Ok(Self { path })
     }
 
     pub fn get_path(&self) -> &Path {
@@ -220,6 +228,7 @@ pub fn store_key(path: &Path, secret_key: &SecretKey) -> Result<()> {
 
 /// Atomically and durably replaces `path` with a file that holds `contents` and that only its owner can access.
 pub fn write_private_file(path: &Path, contents: &[u8]) -> Result<()> {
+    check_injected_fault(path, FileOperation::Write).with_path(path)?;
     let temporary_path = path.with_added_extension("tmp");
     let mut file = create_private_file(&temporary_path).with_path(&temporary_path)?;
     file.write_all(contents).and_then(|()| file.sync_all()).with_path(&temporary_path)?;

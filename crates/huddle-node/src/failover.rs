@@ -9,20 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_customer::{Standby, StandbyConfig, StandbyOutput, TillState};
-use huddle_engine::{Engine, MemberState, MemberView, Request};
+use huddle_engine::{Engine, MemberState, MemberView, Phase, Request};
 use huddle_types::{GroupId, Instant, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Node;
 use crate::device::{Device, Frame};
+use crate::device_store::StallEnd;
 use crate::environment::Worker;
 use crate::error::Result;
 use crate::group::Group;
 
 /// How often the staff of each stall are read while frames arrive.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval between the invites to staff that have not joined doubles from [`REFRESH_INTERVAL`] up to this. A lost till
+/// The interval between the invites to the other staff doubles from [`REFRESH_INTERVAL`] up to this. A lost till
 /// then costs about 250 bit/s.
 const MAX_INVITE_INTERVAL: Duration = Duration::from_secs(16);
 
@@ -63,8 +64,17 @@ fn find_rank(engine: &Engine, key: PublicKey) -> Option<Option<u32>> {
         list_staff(engine).into_iter().partition(|each| each.state == MemberState::Voter);
     let is_closing =
         || engine.list_pending_submissions().iter().any(|view| matches!(view.request, Request::Dissolve {}));
-    let rank = others.iter().position(|member| member.key == key).map(|index| index as u32);
-    let is_watched = matches!(&voters[..], [till] if rank.is_some() || till.key == key && !others.is_empty());
+    // The till of a failover stall may be lost before it has answered this device's join.
+    let is_joining_failover = engine.get_genesis().get_failover_origin().is_some()
+        && engine.get_own_stall_issuer().is_some()
+        && voters.iter().all(|voter| voter.key != key);
+    let index = others.iter().position(|member| member.key == key).or(is_joining_failover.then_some(others.len()));
+    let rank = index.map(|index| index as u32);
+    let is_watched = match &voters[..] {
+        [] => is_joining_failover,
+        [till] => rank.is_some() || till.key == key && !others.is_empty(),
+        _ => false,
+    };
     (is_watched && !is_closing()).then_some(rank)
 }
 
@@ -185,10 +195,14 @@ impl Failover {
         for group in device.list_responsive_groups() {
             let read_role = |engine: &Engine, now| {
                 let genesis = engine.get_genesis();
-                let origin = genesis.get_failover_origin().filter(|_| genesis.founder == key && !engine.has_ended());
+                let origin = genesis
+                    .get_failover_origin()
+                    .filter(|_| genesis.founder == key && engine.get_phase() == Phase::Voting && !engine.has_ended());
                 let rank =
                     if has_replaced_own_stall(device, engine, now) { Some(Some(0)) } else { find_rank(engine, key) };
-                Ok((rank, origin))
+                // A restore may have taken the store back to before the dissolution.
+                let end = device.context.store.lock_tables().get_stall_end(engine.get_group_id());
+                Ok(if end == Some(StallEnd::Dissolved) { (None, None) } else { (rank, origin) })
             };
             let (rank, origin) = group.read(read_role).unwrap_or_default();
             own_stalls.extend(origin.map(|origin| (origin, group.get_id())));

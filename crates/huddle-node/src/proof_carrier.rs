@@ -5,6 +5,7 @@
 //! [`DeviceStore`], for the stalls that follow a deleted or lost one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_engine::{Engine, Phase, TicketStore};
@@ -23,8 +24,8 @@ const MAX_INDEXED_TICKETS: usize = 8192;
 /// What a group's draws and proofs depend on.
 type Revision = (Phase, u64, u64, u64);
 
-#[derive(Default)]
 pub(crate) struct ProofCarrier {
+    store: Arc<DeviceStore>,
     index: DrawIndex,
     proofs: BTreeMap<(PublicKey, PublicKey), DoubleDrawProof>,
     revocations: BTreeMap<(PublicKey, PublicKey), TicketRevocation>,
@@ -40,11 +41,23 @@ pub(crate) struct ProofCarrier {
 
 impl ProofCarrier {
     /// Returns a carrier of the proofs and revocations in `store`.
-    pub fn load_blocks(store: &DeviceStore) -> Self {
+    pub fn load_blocks(store: &Arc<DeviceStore>) -> Self {
         let tables = store.lock_tables();
         let (revocations, proofs) = (tables.get_revocations().clone(), tables.get_double_draw_proofs().clone());
         let stall_issuers = revocations.keys().chain(proofs.keys()).map(|&(issuer, _)| issuer).collect();
-        Self { saved_count: revocations.len() + proofs.len(), revocations, proofs, stall_issuers, ..Self::default() }
+        let (index, revisions, stall_revisions, next_scan_time) = Default::default();
+        let (store, saved_count) = (store.clone(), revocations.len() + proofs.len());
+        Self {
+            store,
+            index,
+            proofs,
+            revocations,
+            revisions,
+            stall_revisions,
+            stall_issuers,
+            saved_count,
+            next_scan_time,
+        }
     }
 
     /// Stores the proofs and revocations of the issuers of this device's stalls, if `store` lacks any.
@@ -52,17 +65,18 @@ impl ProofCarrier {
         let items = self.list_items(|issuer, _| self.stall_issuers.contains(issuer));
         let item_count = items.len();
         if item_count > self.saved_count {
-            store.merge_rows(items.into_iter().filter_map(Row::from_ticket_block), Durability::Synced)?;
+            store.commit_new_rows(items.into_iter().filter_map(Row::from_ticket_block), Durability::Synced)?;
             self.saved_count = item_count;
         }
         Ok(())
     }
 
     /// Stores the verified `revocations` from the issuer of one of this device's stalls.
-    pub fn save_revocations(&mut self, revocations: &[TicketRevocation], store: &DeviceStore) -> Result<()> {
+    pub fn save_revocations(&mut self, revocations: &[TicketRevocation]) -> Result<()> {
         self.stall_issuers.extend(revocations.iter().map(|revocation| revocation.issuer));
+        // The stalls refuse the tickets even if the write fails.
         self.add_revocations(revocations.iter().cloned());
-        self.save_blocks(store)
+        self.save_blocks(&self.store.clone())
     }
 
     /// Returns one verified proof per ticket.
@@ -112,8 +126,13 @@ impl ProofCarrier {
         self.stall_issuers.insert(issuer);
         let revision = read_revision(group)?;
         if self.stall_revisions.get(&group.get_id()) != Some(&revision) {
-            self.add_revocations(group.read(|engine, _| engine.list_revocations())?);
+            self.add_revocations(list_unlisted_revocations(group, &self.store)?);
             self.add_proofs(group.read(|engine, _| engine.list_double_draw_proofs())?);
+            let (group_id, fingerprints) = (group.get_id(), group.read(|engine, _| engine.list_unfetched_blocks())?);
+            if !fingerprints.is_empty() {
+                let build_row = |fingerprint| Row::BlockedFingerprint { issuer, group_id, fingerprint };
+                self.store.merge_rows(fingerprints.into_iter().map(build_row), Durability::Synced)?;
+            }
             self.stall_revisions.insert(group.get_id(), revision);
         }
         Ok(())
@@ -169,7 +188,7 @@ impl ProofCarrier {
             }
             engine.list_double_draw_proofs()
         })?;
-        self.add_revocations(group.read(|engine, _| engine.list_revocations())?);
+        self.add_revocations(list_unlisted_revocations(group, &self.store)?);
         Ok(self.index.iter_proofs().chain(ordered).collect())
     }
 
@@ -200,6 +219,15 @@ impl ProofCarrier {
             });
         }
     }
+}
+
+/// Lists the revocations that `group` has ordered and that no segment of `store` holds. The others are ordered only where
+/// their ticket is presented, so that they do not fill the ledger of each later stall.
+fn list_unlisted_revocations(group: &Group, store: &DeviceStore) -> Result<Vec<TicketRevocation>> {
+    let mut revocations = group.read(|engine, _| engine.list_revocations())?;
+    let tables = store.lock_tables();
+    revocations.retain(|revocation| !tables.blocks.is_listed(revocation));
+    Ok(revocations)
 }
 
 fn read_revision(group: &Group) -> Result<Revision> {

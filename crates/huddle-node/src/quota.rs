@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use huddle_engine::Engine;
+
 use crate::directory::{DataDirectory, GroupFile};
 use crate::error::{Error, Result};
 use crate::group::Group;
@@ -10,10 +12,12 @@ use crate::group::Group;
 const RECLAIM_THRESHOLD_PERCENT: u64 = 80;
 
 /// Discards other members' entries of groups that this node has left, largest store first, while usage is above the
-/// threshold. Fails with [`Error::QuotaExceeded`] if usage then still exceeds `quota_bytes`.
+/// threshold. Staff keep their stalls whole, because a statement needs every sale. Fails with [`Error::QuotaExceeded`] if usage then still exceeds `quota_bytes`.
 pub(crate) fn enforce_quota(directory: &DataDirectory, mut groups: Vec<Group>, quota_bytes: u64) -> Result<()> {
     let threshold_bytes = quota_bytes / 100 * RECLAIM_THRESHOLD_PERCENT;
     let mut used_bytes = directory.measure_used_bytes()?;
+    let has_takings = |engine: &Engine, _| Ok(engine.is_or_was_stall_staff());
+    groups.retain(|group| !group.read(has_takings).unwrap_or(true));
     groups.sort_by_cached_key(|group| {
         fs::metadata(directory.get_path(group.get_id(), GroupFile::Store)).map_or(0, |metadata| metadata.len())
     });

@@ -9,15 +9,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use huddle_engine::{Error as EngineError, HeldTicket, TicketStore};
-use huddle_types::{BearerTicket, BlockSegment, DirectVerifier, GroupId, Hash, PublicKey, TicketRevocation, codec};
+use huddle_types::{
+    BearerTicket, BlockSegment, DirectVerifier, Genesis, GroupId, Hash, Item, PublicKey, TicketRevocation, codec,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::block_store::BlockStore;
-use crate::device_store::{DeviceStore, Row, Tables, TicketRecord};
+use crate::device_store::{DeviceStore, Durability, Row, StallEnd, Tables, TicketRecord};
 use crate::directory::{read_if_present, write_private_file};
 use crate::error::{PathContext, Result};
+use crate::known_stalls::KnownStalls;
 use crate::migration::{TicketMigration, decode_old_ticket_file};
 
 pub(crate) const FILE_NAME: &str = "tickets";
@@ -30,7 +32,6 @@ type Secret = (BearerTicket, Option<TicketRevocation>);
 pub(crate) struct TicketFile {
     path: PathBuf,
     store: Arc<DeviceStore>,
-    pub blocks: BlockStore,
     /// The error says why the tickets are unavailable.
     state: Mutex<Result<State, String>>,
 }
@@ -85,8 +86,7 @@ fn block_replaced_tickets(tickets: &mut [HeldTicket]) {
 impl TicketFile {
     /// Tickets that cannot be loaded are unavailable, and their files stay as they are. The device's groups still run.
     pub fn open(store: Arc<DeviceStore>, state_directory: &Path, data_directory: &Path) -> Self {
-        let (path, blocks) = (data_directory.join(FILE_NAME), BlockStore::open(data_directory));
-        let file = Self { path, store, blocks, state: Mutex::new(Err(String::new())) };
+        let file = Self { path: data_directory.join(FILE_NAME), store, state: Mutex::new(Err(String::new())) };
         *file.state.lock() = (file.store.check_primary())
             .and_then(|()| file.load_state(state_directory).map_err(|error| error.to_string()))
             .inspect_err(|error| tracing::warn!(%error, "the tickets are unavailable"));
@@ -214,23 +214,49 @@ impl TicketStore for TicketFile {
     }
 
     fn has_block_list(&self, issuer: &PublicKey) -> bool {
-        self.blocks.has_issuer(issuer)
+        self.store.lock_tables().blocks.has_segments(issuer)
     }
 
-    fn list_listed_blocks(&self, issuer: &PublicKey, key: &PublicKey) -> Vec<TicketRevocation> {
-        self.blocks.list_candidates(issuer, key)
+    fn has_blocks(&self, issuer: &PublicKey) -> bool {
+        self.store.lock_tables().has_blocks(issuer)
+    }
+
+    fn list_blocks(&self, issuer: &PublicKey, key: &PublicKey) -> Vec<Item> {
+        let (tables, keys) = (self.store.lock_tables(), (*issuer, *key));
+        let revocations = tables.get_revocations().get(&keys).cloned().into_iter();
+        let revocations = revocations.chain(tables.blocks.list_candidates(issuer, key)).map(Box::new);
+        let proof = tables.get_double_draw_proofs().get(&keys).cloned().map(Box::new);
+        revocations.map(Item::RevokeTicket).chain(proof.map(Item::BlockTicket)).collect()
+    }
+
+    fn is_blocked_by_other_stall(&self, issuer: &PublicKey, key: &PublicKey) -> bool {
+        self.store.lock_tables().blocks.has_fingerprint(issuer, key)
     }
 
     fn list_block_segment_ids(&self, issuer: &PublicKey) -> BTreeSet<Hash> {
-        self.blocks.list_segment_ids(issuer)
+        self.store.lock_tables().blocks.list_segment_ids(issuer)
     }
 
     fn read_block_segment(&self, id: &Hash) -> Option<Vec<u8>> {
-        self.blocks.read_segment(id)
+        self.store.lock_tables().blocks.find_segment(id).map(codec::encode)
     }
 
     fn save_block_segment(&self, segment: &BlockSegment) -> huddle_engine::Result<()> {
-        self.blocks.save_segment(segment).map_err(|error| EngineError::Storage(error.to_string()))
+        let result = self.store.commit_new_rows([Row::BlockSegment(Box::new(segment.clone()))], Durability::Synced);
+        result.map_err(|error| EngineError::Storage(error.to_string()))
+    }
+
+    fn list_known_stalls(&self, vendor: &PublicKey) -> Vec<Genesis> {
+        KnownStalls::read(&self.store, *vendor).list_genesis_records()
+    }
+
+    fn record_stall_end(&self, group: &GroupId, is_dissolved: bool) {
+        let end = if is_dissolved { StallEnd::Dissolved } else { StallEnd::Left };
+        let is_new = self.store.lock_tables().get_stall_end(*group) < Some(end);
+        // The stall's store holds the end too, and a deletion fails while the row is not durable.
+        if is_new && let Err(error) = self.store.merge_rows([Row::StallEnd(*group, end)], Durability::Synced) {
+            tracing::warn!(%error, %group, "failed to record the end of a stall");
+        }
     }
 
     fn save_evidence(&self, group: &GroupId, statement: &str) -> huddle_engine::Result<()> {

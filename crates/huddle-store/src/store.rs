@@ -66,7 +66,7 @@ pub(crate) fn open_locked_file(path: &Path) -> Result<Arc<dyn StorageBackend>> {
     File::open(path.with_file_name("."))?.sync_all()?;
     #[cfg(any(target_os = "linux", target_os = "android"))]
     crate::page_cache::reload_file(&file)?;
-    Ok(Arc::new(FileBackend::new(file)))
+    Ok(crate::fault_injector::wrap_backend(path, FileBackend::new(file)))
 }
 
 impl Store {

@@ -39,6 +39,16 @@ impl TableFile {
         self.database.scan_rows(table, .., Direction::Ascending)?.map(|row| Ok(row?.1)).collect()
     }
 
+    /// Returns the row with `key`, including the changes since the last write.
+    pub fn get_row<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Result<Option<V>> {
+        self.database.get_row(table, key)
+    }
+
+    /// Removes a row, as part of the next write.
+    pub fn delete_row<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
+        self.database.delete_row(table, key);
+    }
+
     /// Inserts or replaces a row, as part of the next write.
     pub fn put_row<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
         self.database.put_row(table, key, value);

@@ -35,7 +35,9 @@ fn redeem_top_up(world: &mut World, user: UserId, group: GroupIndex, top_up: Top
     let result = world.call_node(world.users[user].device, "top_up", &arguments, |node| {
         node.join_code(&code, "")?.submit(id, Request::TopUp { top_up })
     });
-    if let Err(error) = result? {
+    if let Err(error) = result?
+        && !world.has_failing_disk(world.users[user].device)
+    {
         world.report_violation("tickets", format_args!("{arguments} is refused: {error}"));
     }
     Some(())

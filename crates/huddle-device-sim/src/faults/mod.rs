@@ -11,7 +11,7 @@ use rand::RngExt;
 
 pub use self::network::disconnect_temporarily;
 pub use self::process::stop_crashed_devices;
-pub use self::storage::save_backup;
+pub use self::storage::{restore_backup, save_backup};
 use crate::WeightedStep;
 use crate::world::World;
 
@@ -31,7 +31,7 @@ pub const FAULTS: &[WeightedStep] = &[
 ];
 
 /// Most faults are short, and some outlast the timeouts of a purchase and of a voter.
-fn choose_fault_duration(world: &mut World) -> Duration {
+pub fn choose_fault_duration(world: &mut World) -> Duration {
     let range_ms = if world.rng.random_bool(0.75) { 0..5000 } else { 5000..25_000 };
     world.choose_duration(range_ms)
 }

@@ -18,6 +18,8 @@ pub fn check_status(world: &mut World, device: DeviceId, group: GroupIndex, stat
     }
     if let Some(fault) =
         status.fault.as_ref().filter(|fault| !["join_rejected", "device_retired"].contains(&&*fault.code))
+        // A group halts while its disk fails.
+        && !(fault.code == "storage_failed" && world.has_failing_disk(device))
     {
         let oracle = if fault.code == "storage_failed" { "availability" } else { ORACLE };
         world.report_violation(oracle, format_args!("{} has halted: {}", location(world), fault.message));

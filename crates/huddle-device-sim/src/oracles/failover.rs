@@ -29,9 +29,6 @@ fn find_till(world: &World, group: GroupIndex) -> Option<DeviceId> {
         world.list_statuses(user.device).into_iter().map(|(each, status)| (user.device, each, status))
     }));
     let is_intact = stalls.all(|each| get_group_state(world, each) == GroupState::Running)
-        && staff.iter().all(|user| {
-            !user.has_lost_store && world.history.deletions.iter().all(|(device, _)| *device != user.device)
-        })
         && statuses.iter().all(|(.., status)| matches!(status.phase, Phase::Voting | Phase::Following));
     let find_device = |phase| {
         let mut own = statuses.iter().filter(|(_, each, status)| *each == group && status.voter_count == 1);

@@ -1,5 +1,11 @@
 //! What a stall's printed code does once its till is silent, closed or restored.
 
+mod blocks;
+mod failed_writes;
+mod failover;
+mod price_codes;
+mod takings;
+
 use std::time::Duration;
 
 use huddle_engine::{Phase, Request, SubmissionState, SubmissionView};
@@ -50,6 +56,17 @@ impl World {
     fn buy_with_new_ticket(&mut self) -> SubmissionView {
         let bearer = self.issue_ticket();
         self.buy_with_printed_code(bearer)
+    }
+
+    /// Adds a customer with a ticket.
+    fn add_customer(&mut self) -> UserId {
+        let (customer, bearer) = (add_user(self, None), self.issue_ticket());
+        self.run_on_node(customer, |node| node.add_ticket(bearer));
+        customer
+    }
+
+    fn reopen_first_stall(&self, user: UserId) -> Group {
+        self.run_on_node(user, |node| node.reopen_stall(&node.get_group(self.groups[STALL].id)?))
     }
 
     /// Gives only the till a list of three segments, and returns one ticket of each.

@@ -272,6 +272,7 @@ impl Engine {
         }
         self.return_ticket_value();
         self.update_phase();
+        self.report_stall_end();
         if !self.commits.is_running() && self.commits.get_error().is_none() {
             with_context!(self, |context| self.evidence.announce_certificate(context, &mut self.link));
         }
@@ -280,6 +281,18 @@ impl Engine {
         with_context!(self, |context| self.freshness.report_barriers(context));
         let next_heartbeat = self.pauses.record_heartbeat(self.now, self.is_radio_on() && !self.ledger.is_closed());
         self.set_deadline(next_heartbeat);
+    }
+
+    /// Tells the ticket store that this device's part in a vendor's stall has ended, before any client learns of it.
+    fn report_stall_end(&self) {
+        let phase = self.membership.get_phase();
+        let is_dissolved = phase == Phase::Dissolved || self.ledger.is_dissolved() && self.is_log_durable();
+        if (is_dissolved || matches!(phase, Phase::Left | Phase::Expelled))
+            && let Some(store) = self.ticket_store.as_ref().filter(|_| self.get_vendor_key().is_some())
+            && self.is_stall_staff()
+        {
+            store.record_stall_end(self.ledger.group(), is_dissolved);
+        }
     }
 
     fn run_steps(&mut self) -> StoreResult<()> {

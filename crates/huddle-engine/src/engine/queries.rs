@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::DrawIndex;
 use huddle_types::{
-    AccountId, Amount, DoubleDrawProof, EntryOrigin, Genesis, GroupId, GroupKey, Instant, Position, PublicKey,
-    TicketRevocation, VendorIdentity, Voter,
+    AccountId, Amount, DoubleDrawProof, EntryOrigin, Fingerprint, Genesis, GroupId, GroupKey, Instant, Position,
+    PublicKey, TicketRevocation, VendorIdentity, Voter,
 };
 
 use super::Engine;
@@ -18,6 +18,7 @@ use crate::outbox::ClientRequest;
 use crate::reader::diagnostics::{collect_metrics, list_recent_events};
 use crate::reader::lost_stores::compute_fingerprints;
 use crate::statements::{Journal, StatementBuilder, replay_durable_journal};
+use crate::tables::VENDOR_SEED;
 use crate::unordered::iter_carried_joins;
 use crate::vendor::read_vendor_identity;
 use crate::{
@@ -288,7 +289,7 @@ impl Engine {
     /// Until a returning node is current, it omits the entries that it has fetched since. Only a stall's `file` has them,
     /// because settlement pays for the sales in it, and the till may never return.
     ///
-    /// If the store holds the vendor's key, that signs the `file` and lists the vendor's stalls among [`Self::get_known_stalls`].
+    /// If the store holds the vendor's key, that signs the `file` and lists the vendor's stalls that the ticket store knows.
     pub fn export_statement(&mut self, now: Instant) -> Result<StatementView> {
         self.begin_call(now);
         self.request_checkpoint(self.ledger.log().length().saturating_sub(1));
@@ -361,16 +362,34 @@ impl Engine {
         self.ledger.genesis()
     }
 
-    /// Sets the stalls of this stall's vendor of whose staff the device is or was. Its statements then name them, and as
-    /// staff it has the ledger list them. They are not stored.
-    pub fn set_known_stalls(&mut self, now: Instant, known_stalls: Vec<Genesis>) {
+    /// Records that [`TicketStore::list_known_stalls`](crate::TicketStore::list_known_stalls) has a further stall, which
+    /// staff then have the ledger list.
+    pub fn handle_new_known_stall(&mut self, now: Instant) {
         self.begin_call(now);
-        self.stall_listing.set_known_stalls(self.now, known_stalls);
+        self.stall_listing.handle_change(self.now);
     }
 
-    /// Returns the last argument of [`Self::set_known_stalls`].
-    pub fn get_known_stalls(&self) -> &[Genesis] {
-        self.stall_listing.get_known_stalls()
+    /// Returns the stalls of this stall's vendor of whose staff the device is or was.
+    pub(super) fn list_known_stalls(&self) -> Vec<Genesis> {
+        let source = self.ticket_store.as_ref().zip(self.get_vendor_key());
+        source.map(|(store, vendor)| store.list_known_stalls(&vendor)).unwrap_or_default()
+    }
+
+    /// Returns whether this store is that of a stall's staff, including former staff that have returned as customers.
+    pub fn is_or_was_stall_staff(&self) -> bool {
+        self.is_stall_staff() || !matches!(self.store.get_row(&VENDOR_SEED, &()), Ok(None))
+    }
+
+    /// Returns the fingerprints of the blocked tickets whose revocation or proof is in a gap of this node's log.
+    pub fn list_unfetched_blocks(&self) -> Result<BTreeSet<Fingerprint>> {
+        if self.replication.get_log_gaps().is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let mut fingerprints = self.ledger.get_blocked_fingerprints().clone();
+        for key in self.store.list_ticket_blocks()?.keys() {
+            fingerprints.remove(&self.ledger.compute_fingerprint(key));
+        }
+        Ok(fingerprints)
     }
 
     /// Returns the proof file behind the fault `conflicting_certificates`.
@@ -427,7 +446,8 @@ impl Engine {
         let journal =
             tail.map_or_else(|| self.sync_own_event().map(|()| Journal::Whole), |tail| Ok(Journal::Prefix(tail)));
         let node = NodeView { ledger: ledger.as_ref().unwrap_or(&self.ledger), ..self.node() };
-        let mut builder = StatementBuilder::new(node, journal, self.get_known_stalls());
+        let known_stalls = self.list_known_stalls();
+        let mut builder = StatementBuilder::new(node, journal, &known_stalls);
         let result = export(&mut builder);
         let outputs = builder.into_outputs();
         self.apply_outputs(outputs);

@@ -4,6 +4,7 @@
 
 mod gate;
 mod opens;
+mod price_clock;
 mod roster_proof;
 mod shares;
 
@@ -21,9 +22,11 @@ use huddle_types::{
 
 use self::gate::Gate;
 use self::opens::OpenQueue;
+pub(crate) use self::price_clock::needs_current_block_clock;
 use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
 use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
+use crate::ticket_blocks::WithheldItem;
 
 /// New customers wait, unsigned, while a request has waited this long for its result.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(5);
@@ -49,6 +52,8 @@ pub(crate) struct Context<'a> {
     pub ledger: &'a Ledger,
     pub store: &'a Store,
     pub secret_key: &'a SecretKey,
+    /// See [`TicketBlocks::screen_item`](crate::ticket_blocks::TicketBlocks::screen_item).
+    pub screen_item: &'a dyn Fn(&Item) -> Option<WithheldItem>,
     /// The group's clock, unless this voter's wall clock has jumped.
     pub clock_s: Option<u32>,
     /// Whether the group is ordering, and this voter has just heard a quorum.
@@ -203,7 +208,7 @@ impl Till {
         self.gate.get_poll_time(now, batching_delay)
     }
 
-    /// Returns the item that orders `request`, unless it has a result, is under way, or is not authentic.
+    /// Returns the item that orders `request` or must precede it, unless it has a result, is under way, or is not authentic.
     fn handle_request(
         &mut self,
         context: &Context,
@@ -229,6 +234,10 @@ impl Till {
         let item = Item::Sale(Box::new(ledger.abridge_request(request)));
         if !is_timely || self.pending.len() >= MAX_PENDING_COUNT || !ledger.has_effect(&item) {
             return None;
+        }
+        // It must not count as pending, because its wait would show the till as overloaded.
+        if let Some(withheld) = (context.screen_item)(&item) {
+            return withheld.prerequisite;
         }
         let pending = PendingSale { seen_at: context.now, is_held: is_carrier, event: None, customer: Some(customer) };
         self.pending.insert(id, pending);

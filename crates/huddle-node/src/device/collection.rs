@@ -51,17 +51,13 @@ impl Device {
     fn answer_request(self: &Arc<Self>, issuer: &PublicKey, request: Request) -> Result<Response> {
         let node = Node::from_device(self.clone());
         Ok(match request {
-            Request::GetInventory => Response::Inventory(Inventory {
-                revoked_keys: node.list_revoked_keys(issuer).iter().map(get_key_prefix).collect(),
-                segment_ids: self
-                    .context
-                    .tickets
-                    .blocks
-                    .list_segment_ids(issuer)
-                    .iter()
-                    .map(|id| id.truncate())
-                    .collect(),
-            }),
+            Request::GetInventory => {
+                let segment_ids = self.context.store.lock_tables().blocks.list_segment_ids(issuer);
+                Response::Inventory(Inventory {
+                    revoked_keys: node.list_revoked_keys(issuer).iter().map(get_key_prefix).collect(),
+                    segment_ids: segment_ids.iter().map(|id| id.truncate()).collect(),
+                })
+            }
             Request::StoreBlocks(list) => node.store_block_list(&list).map(|()| Response::Done)?,
             Request::ListStalls => {
                 let keys = node.list_revoked_keys(issuer);

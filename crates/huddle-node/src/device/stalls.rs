@@ -34,10 +34,9 @@ impl Device {
             group.read(|engine, _| Ok(engine.get_vendor_key() == Some(vendor))).is_ok_and(|is_match| is_match)
         };
         for group in self.list_groups().into_iter().filter(is_stall_of_vendor) {
-            // The set is read under the engine's lock, so that concurrent calls leave the latest. A stopped group gets it
-            // when it starts.
+            // A stopped group reads the stalls when it starts.
             let _ = group.update(|engine, now| {
-                engine.set_known_stalls(now, self.read_known_stalls(vendor).list_genesis_records());
+                engine.handle_new_known_stall(now);
                 Ok(())
             });
         }

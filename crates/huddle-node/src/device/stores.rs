@@ -1,5 +1,6 @@
 //! Opens the groups' stores, and maintains them off the threads that drive the engines.
 
+use std::io::ErrorKind;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,15 @@ impl From<StoreError> for OpenError {
     }
 }
 
+impl From<Error> for OpenError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::File { cause, .. } if cause.kind() == ErrorKind::StorageFull => Self::DiskFull,
+            error => Self::Inaccessible(error.to_string()),
+        }
+    }
+}
+
 impl From<EngineError> for OpenError {
     fn from(error: EngineError) -> Self {
         match error {
@@ -76,19 +86,17 @@ pub(crate) fn add_counter(context: &Context, group_id: GroupId, store: Store) ->
 /// Records the group of `genesis` if it is an archive that another device last ran. It must precede [`add_counter`],
 /// which creates the counter whose absence shows that. Release 0.1 had no counters, so its archives count as moved until
 /// the user confirms the upgrade.
-fn record_moved_archive(context: &Context, genesis: &Genesis) {
+fn record_moved_archive(context: &Context, genesis: &Genesis) -> Result<(), Error> {
     let group_id = genesis.compute_group_id();
     let is_moved = !genesis.is_v5()
         && !context.store.lock_tables().has_group(group_id)
         && !context.state_directory.get_counter_path(group_id).exists();
-    if is_moved && let Err(error) = context.store.merge_rows([Row::MovedArchive(group_id)], Durability::Synced) {
-        tracing::warn!(%error, %group_id, "failed to record a moved archive");
-    }
+    if is_moved { context.store.merge_rows([Row::MovedArchive(group_id)], Durability::Synced) } else { Ok(()) }
 }
 
 fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError> {
     let store = Store::open_file(&context.directory.get_path(group_id, GroupFile::Store))?;
-    record_moved_archive(context, store.get_identity().ok_or(StoreError::Uninitialized)?.0);
+    record_moved_archive(context, store.get_identity().ok_or(StoreError::Uninitialized)?.0)?;
     let store = add_counter(context, group_id, store)?;
     let engine = Engine::open(context.create_engine_config(), store, context.environment.read_monotonic())?;
     // An earlier release or another device may have accepted these submissions.
@@ -160,6 +168,9 @@ impl Device {
                 // The group's calls report a failure.
                 let _ = self.restart_group(&group);
             }
+        }
+        if let Err(error) = self.context.store.write_queued_rows() {
+            tracing::debug!(%error, "failed to write the device store");
         }
         if let Err(error) = self.enforce_quota() {
             tracing::warn!(%error, "failed to enforce the disk quota");

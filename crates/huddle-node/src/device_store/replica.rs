@@ -1,5 +1,6 @@
 //! One file of the device store, with the rows that it still lacks.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +10,9 @@ use super::{Row, TICKET_REPLACEMENT_ADVICE};
 use crate::error::{PathContext, Result};
 
 const ROWS: Table<Vec<u8>, Row> = Table::new("device.rows");
+/// The variants from [`FIRST_LATER_VARIANT`] on. Release 0.5.0 would report one in [`ROWS`] as corruption.
+const LATER_ROWS: Table<Vec<u8>, Row> = Table::new("device.later_rows");
+const FIRST_LATER_VARIANT: u8 = 16;
 
 /// What a write must survive.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,9 +27,14 @@ pub(super) struct Replica {
     path: PathBuf,
     /// `None` after a failure, until the next write opens the file again.
     file: Option<TableFile>,
-    queued_rows: Vec<Row>,
+    /// What the file must hold and may lack, by [`Row::encode_key`]. `None` removes a row that a failed write may have left.
+    queued_rows: BTreeMap<Vec<u8>, Option<Row>>,
     /// Whether the file may hold rows that are not durable.
     needs_sync: bool,
+}
+
+fn select_table(key: &[u8]) -> &'static Table<Vec<u8>, Row> {
+    if key[0] < FIRST_LATER_VARIANT { &ROWS } else { &LATER_ROWS }
 }
 
 fn convert_error(error: StoreError) -> io::Error {
@@ -37,7 +46,7 @@ fn convert_error(error: StoreError) -> io::Error {
 
 impl Replica {
     fn new(path: PathBuf) -> Self {
-        Self { path, file: None, queued_rows: Vec::new(), needs_sync: true }
+        Self { path, file: None, queued_rows: BTreeMap::new(), needs_sync: true }
     }
 
     /// Opens the file in the state directory, and returns its rows. A file that cannot be read stays as it is.
@@ -73,28 +82,47 @@ impl Replica {
             Err(StoreError::DiskFull) if is_missing_or_empty(&self.path) => return Ok(Vec::new()),
             result => result?,
         };
-        let rows = file.list_values(&ROWS)?;
+        let mut rows = file.list_values(&ROWS)?;
+        rows.extend(file.list_values(&LATER_ROWS)?);
         self.file = Some(file);
         Ok(rows)
     }
 
     /// Adds `rows` to every write until one succeeds.
     pub fn queue_rows(&mut self, rows: &[Row]) {
-        self.queued_rows.extend_from_slice(rows);
+        self.queued_rows.extend(rows.iter().map(|row| (row.encode_key(), Some(row.clone()))));
     }
 
-    /// Writes the queued rows and `rows` atomically. After an error, `rows` are not retried.
+    pub fn has_queued_rows(&self) -> bool {
+        !self.queued_rows.is_empty()
+    }
+
+    /// Writes the queued rows and `rows` atomically. After an error the file may hold `rows`, until the next write that
+    /// succeeds takes them back.
     pub fn write_rows(&mut self, rows: &[Row], durability: Durability) -> Result<()> {
         let is_synced = durability == Durability::Synced;
         if self.queued_rows.is_empty() && rows.is_empty() && !(is_synced && self.needs_sync) {
             return Ok(());
         }
+        let mut replaced_rows = BTreeMap::new();
         let result = self.file.take().map_or_else(|| TableFile::open_file(&self.path), Ok).and_then(|mut file| {
-            self.queued_rows.iter().chain(rows).for_each(|row| file.put_row(&ROWS, &row.encode_key(), row));
+            for (key, row) in &self.queued_rows {
+                match row {
+                    Some(row) => file.put_row(select_table(key), key, row),
+                    None => file.delete_row(select_table(key), key),
+                }
+            }
+            for (key, row) in rows.iter().map(|row| (row.encode_key(), row)) {
+                replaced_rows.entry(key.clone()).or_insert(file.get_row(select_table(&key), &key)?);
+                file.put_row(select_table(&key), &key, row);
+            }
             if is_synced { file.commit() } else { file.write_unsynced() }.map(|()| file)
         });
+        if result.as_ref().is_err_and(|error| *error != StoreError::DiskFull) {
+            self.queued_rows.extend(replaced_rows);
+        }
         self.file = Some(result.map_err(convert_error).with_path(&self.path)?);
-        (self.queued_rows, self.needs_sync) = (Vec::new(), !is_synced);
+        (self.queued_rows, self.needs_sync) = (BTreeMap::new(), !is_synced);
         Ok(())
     }
 }

@@ -1,15 +1,17 @@
 //! The content of the device store, and the one rule by which two copies of it are merged.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_engine::{HeldTicket, TicketUsage};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{
-    Amount, DirectVerifier, DoubleDrawProof, EntryTag, Genesis, GroupId, Item, PublicKey, Rejection, TicketRevocation,
-    TimestampMs, codec,
+    Amount, BlockSegment, DirectVerifier, DoubleDrawProof, EntryTag, Fingerprint, Genesis, GroupId, Item,
+    PaymentSource, PublicKey, Rejection, TicketRevocation, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::block_store::BlockStore;
 use crate::customer::{CustomerTables, Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
 
 /// The hash of a submission's id, or the tag of its entry.
@@ -48,6 +50,38 @@ pub(crate) enum Row {
     TopUp(Box<TopUpRecord>),
     /// The user has confirmed that this [`Self::MovedArchive`] of release 0.1 is the latest copy.
     ConfirmedArchive(GroupId),
+    BlockSegment(Box<BlockSegment>),
+    /// The ledger of a stall of `issuer` blocks a ticket, in a record that this device did not hold.
+    BlockedFingerprint {
+        issuer: PublicKey,
+        group_id: GroupId,
+        fingerprint: Fingerprint,
+    },
+    StallEnd(GroupId, StallEnd),
+    /// The most complete statement of the stall that its staff have saved from this device.
+    SavedStatement(GroupId, StatementExtent),
+}
+
+/// How the part of this device in a stall of whose staff it was has ended. A later variant replaces an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum StallEnd {
+    /// The device has left, and may have joined again since.
+    Left,
+    Dissolved,
+}
+
+/// How much of its stall a statement proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StatementExtent {
+    pub log_length: u64,
+    /// The sale requests and archived accounts that it lacks.
+    pub missing_count: u64,
+}
+
+impl StatementExtent {
+    fn get_rank(self) -> (u64, Reverse<u64>) {
+        (self.log_length, Reverse(self.missing_count))
+    }
 }
 
 /// What a restore of the data directory must not take back from a ticket.
@@ -89,6 +123,9 @@ pub(crate) struct Tables {
     moved_archives: BTreeSet<GroupId>,
     confirmed_archives: BTreeSet<GroupId>,
     is_key_imported: bool,
+    stall_ends: BTreeMap<GroupId, StallEnd>,
+    saved_statements: BTreeMap<GroupId, StatementExtent>,
+    pub blocks: BlockStore,
     pub customer: CustomerTables,
 }
 
@@ -102,7 +139,7 @@ impl Row {
         }
     }
 
-    /// Returns bytes that are equal exactly for rows of which one replaces the other.
+    /// Returns bytes that are equal exactly for rows of which one replaces the other. The first is the variant's index.
     pub fn encode_key(&self) -> Vec<u8> {
         match self {
             Self::Ticket(key, _) => codec::encode(&(0u8, key)),
@@ -123,6 +160,10 @@ impl Row {
                 codec::encode(&(14u8, record.top_up.group, record.top_up.deposit.signed_total.series))
             }
             Self::ConfirmedArchive(group_id) => codec::encode(&(15u8, group_id)),
+            Self::BlockSegment(segment) => codec::encode(&(16u8, segment.compute_id())),
+            Self::BlockedFingerprint { group_id, fingerprint, .. } => codec::encode(&(17u8, group_id, fingerprint)),
+            Self::StallEnd(group_id, _) => codec::encode(&(18u8, group_id)),
+            Self::SavedStatement(group_id, _) => codec::encode(&(19u8, group_id)),
         }
     }
 }
@@ -211,13 +252,24 @@ impl Tables {
             Row::Visit(group_id, record) => replace_value(&mut self.customer.visits, *group_id, record),
             Row::Purchase(group_id, record) => self.customer.insert_purchase(*group_id, record),
             Row::TopUp(record) => self.customer.insert_top_up(record),
+            Row::BlockSegment(segment) => self.blocks.insert_segment(segment),
+            Row::BlockedFingerprint { issuer, group_id, fingerprint } => {
+                self.blocks.insert_fingerprint(*issuer, *group_id, *fingerprint)
+            }
+            Row::StallEnd(group_id, end) => replace_value(&mut self.stall_ends, *group_id, end),
+            Row::SavedStatement(group_id, extent) => replace_value(&mut self.saved_statements, *group_id, extent),
         }
     }
 
-    /// Merges `row`, which may be stale or from another device, and returns the row that has changed. Each table is a
-    /// union, and the later of two rows with one key prevails. A ticket that only the other copy has may have been spent
-    /// there since, and so becomes unverified.
-    pub(super) fn merge_row(&mut self, mut row: Row) -> Option<Row> {
+    /// Merges `row`, and returns the row that has changed.
+    pub(super) fn merge_row(&mut self, row: Row) -> Option<Row> {
+        self.resolve_row(row).filter(|row| self.insert_row(row))
+    }
+
+    /// Returns the row to insert for `row`, which may be stale or from another device. Each table is a union, and the
+    /// later of two rows with one key prevails. A ticket that only the other copy has may have been spent there since, and
+    /// so becomes unverified.
+    pub(super) fn resolve_row(&self, mut row: Row) -> Option<Row> {
         let is_later = match &mut row {
             Row::Ticket(key, record) => {
                 let unverified = || TicketRecord { is_unverified: true, ..record.clone() };
@@ -226,7 +278,18 @@ impl Tables {
                 *record = merged;
                 true
             }
-            Row::Submission(..) | Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::Submission(group_id, fingerprint) => {
+                self.submissions.get(group_id).is_none_or(|recorded| !recorded.contains(fingerprint))
+            }
+            Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::BlockSegment(segment) => self.blocks.find_segment(&segment.compute_id()).is_none(),
+            Row::BlockedFingerprint { issuer, group_id, fingerprint } => {
+                !self.blocks.contains_fingerprint(issuer, group_id, fingerprint)
+            }
+            Row::StallEnd(group_id, end) => self.get_stall_end(*group_id) < Some(*end),
+            Row::SavedStatement(group_id, extent) => {
+                self.saved_statements.get(group_id).is_none_or(|own| own.get_rank() < extent.get_rank())
+            }
             Row::ImportedGroup(_) | Row::MovedArchive(_) | Row::ImportedKey | Row::ConfirmedArchive(_) => true,
             Row::Visit(group_id, record) => {
                 self.customer.visits.get(group_id).is_none_or(|own| own.revision < record.revision)
@@ -255,7 +318,7 @@ impl Tables {
             Row::Evidence(group_id, statement) => (self.evidence.get(group_id))
                 .is_none_or(|own| own != statement && verify_log_length(own) < verify_log_length(statement)),
         };
-        (is_later && self.insert_row(&row)).then_some(row)
+        is_later.then_some(row)
     }
 
     /// Merges the `rows` of the export, and returns those that have changed. A group or a submission that only the export
@@ -273,7 +336,33 @@ impl Tables {
             }
             changed_rows.push(row);
         }
+        if changed_rows.iter().any(|row| matches!(row, Row::Purchase(..))) {
+            changed_rows.extend(self.credit_sale_returns());
+        }
         changed_rows
+    }
+
+    /// Raises the sale returns of each ticket to what the purchases prove, and returns the rows that have changed. A merge
+    /// may take a refund from one copy and the ticket's usage from the other.
+    fn credit_sale_returns(&mut self) -> Vec<Row> {
+        let mut returns = BTreeMap::<PublicKey, Amount>::new();
+        for (_, record) in self.customer.iter_latest_purchases(u64::MAX) {
+            let Some(terms) = record.get_request().map(|request| &request.terms) else { continue };
+            for (draw, amount) in terms.draws.iter().zip(terms.split_refunds(record.get_returned_amount())) {
+                if let PaymentSource::Ticket(key) = draw.source
+                    && self.tickets.get(&key).is_some_and(|ticket| draw.get_range().end <= ticket.max_signed_end)
+                {
+                    *returns.entry(key).or_default() += amount;
+                }
+            }
+        }
+        let credit_ticket = |(key, amount): (PublicKey, Amount)| {
+            let record = self.tickets.get_mut(&key)?;
+            let uncredited = amount.checked_sub(record.usage.sum_sale_returns()).filter(|&amount| amount > 0)?;
+            record.usage.add_sale_return(uncredited);
+            Some(Row::Ticket(key, record.clone()))
+        };
+        returns.into_iter().filter_map(credit_ticket).collect()
     }
 
     /// Also returns those of the tickets whose secrets a restore has removed.
@@ -313,18 +402,6 @@ impl Tables {
             .then(|| Row::Visit(group_id, Box::new(VisitRecord { revision: stored.revision + 1, ..record })))
     }
 
-    /// Returns the row that `row` would replace, if it is a ticket's or a purchase's.
-    pub(super) fn find_spending_row(&self, row: &Row) -> Option<Row> {
-        match row {
-            Row::Ticket(key, _) => Some(Row::Ticket(*key, self.tickets.get(key)?.clone())),
-            Row::Purchase(group_id, record) => {
-                let current = self.customer.get_purchases(*group_id).by_id.get(&record.id)?;
-                Some(Row::Purchase(*group_id, Box::new(current.clone())))
-            }
-            _ => None,
-        }
-    }
-
     pub fn is_archive_moved(&self, group_id: GroupId) -> bool {
         self.moved_archives.contains(&group_id) && !self.confirmed_archives.contains(&group_id)
     }
@@ -349,6 +426,10 @@ impl Tables {
         stalls.map(|(&group_id, record)| (group_id, record.clone())).collect()
     }
 
+    pub fn get_stall_end(&self, group_id: GroupId) -> Option<StallEnd> {
+        self.stall_ends.get(&group_id).copied()
+    }
+
     pub fn get_current_stall(&self, vendor: PublicKey) -> Option<GroupId> {
         self.current_stalls.get(&vendor).map(|&(_, group_id)| group_id)
     }
@@ -362,6 +443,14 @@ impl Tables {
 
     pub fn get_revocations(&self) -> &BTreeMap<TicketKeys, TicketRevocation> {
         &self.revocations
+    }
+
+    /// Returns whether the store holds any block of a ticket of `issuer`.
+    pub fn has_blocks(&self, issuer: &PublicKey) -> bool {
+        let keys = (*issuer, PublicKey([0; 32]))..=(*issuer, PublicKey([u8::MAX; 32]));
+        self.blocks.has_issuer(issuer)
+            || self.revocations.range(keys.clone()).next().is_some()
+            || self.proofs.range(keys).next().is_some()
     }
 
     pub fn get_double_draw_proofs(&self) -> &BTreeMap<TicketKeys, DoubleDrawProof> {

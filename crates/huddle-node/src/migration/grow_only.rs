@@ -6,7 +6,7 @@ use huddle_store::notify_sync_observer;
 use huddle_types::EntryTag;
 
 use crate::device_store::{DeviceStore, Durability, Row, StallRecord};
-use crate::directory::list_paths;
+use crate::directory::{IMPORTED_KEY_FILE_NAME, list_paths};
 use crate::error::{PathContext, Result};
 use crate::ticket_file::decode_checked;
 
@@ -38,14 +38,20 @@ pub(crate) fn migrate_grow_only_files(
     if migrated_paths.is_empty() {
         return Ok(());
     }
-    store.merge_rows(rows, Durability::Synced)?;
-    store.sync_replicas()?;
-    for path in migrated_paths {
-        std::fs::remove_file(&path).with_path(&path)?;
-        notify_sync_observer();
-    }
+    replace_files_by_rows(store, &migrated_paths, rows)?;
     // It may be absent, or hold a temporary file.
     let _ = std::fs::remove_dir(evidence_directory);
+    Ok(())
+}
+
+/// Merges `rows` into `store`, and removes the files at `paths` once both of its replicas durably hold them.
+pub(super) fn replace_files_by_rows(store: &DeviceStore, paths: &[PathBuf], rows: Vec<Row>) -> Result<()> {
+    store.merge_rows(rows, Durability::Synced)?;
+    store.sync_replicas()?;
+    for path in paths {
+        std::fs::remove_file(path).with_path(path)?;
+        notify_sync_observer();
+    }
     Ok(())
 }
 
@@ -82,8 +88,8 @@ fn read_rows(path: &Path) -> Option<Result<Vec<Row>>> {
                 vec![Row::Stall(group_id, Box::new(record))]
             })
         }
-        // Release 0.4.1 marked a key that came from another device.
-        ["imported-key"] => Ok(Vec::new()),
+        // Release 0.4.1 wrote it, and so does `StateDirectory::open`.
+        [IMPORTED_KEY_FILE_NAME] => Ok(vec![Row::ImportedKey]),
         ["ticket-blocks"] => read_bytes().and_then(|bytes| {
             let items = decode_checked(&bytes, "repeat `ticket block` if both copies are corrupt").with_path(path)?;
             Ok(items.into_iter().filter_map(Row::from_ticket_block).collect())

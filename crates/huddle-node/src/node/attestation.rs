@@ -7,6 +7,7 @@ use huddle_ledger::{Attestation, attest_statement};
 use huddle_types::{BlockList, Challenge, DirectVerifier, PublicKey, TicketRevocation};
 
 use super::Node;
+use crate::device_store::{Durability, Row};
 use crate::error::Result;
 use crate::group::Group;
 
@@ -27,7 +28,7 @@ impl Node {
         Ok(StatementView { file: file.unwrap_or(view.file), ..view })
     }
 
-    /// Lists the keys of the tickets whose revocations by `issuer` this device stores.
+    /// Lists the keys of the tickets whose revocations by `issuer` this device stores durably.
     pub(crate) fn list_revoked_keys(&self, issuer: &PublicKey) -> BTreeSet<PublicKey> {
         let tables = self.device.context.store.lock_tables();
         tables.get_revocations().keys().filter(|(each, _)| each == issuer).map(|&(_, key)| key).collect()
@@ -42,9 +43,10 @@ impl Node {
             let reason = "it is not signed by the issuer of one of this device's stalls".to_owned();
             return Err(EngineError::InvalidArgument { parameter: "block list", reason }.into());
         }
-        list.segments.iter().try_for_each(|segment| self.device.context.tickets.blocks.save_segment(segment))?;
+        let rows = list.segments.iter().cloned().map(Box::new).map(Row::BlockSegment);
+        self.device.context.store.commit_new_rows(rows, Durability::Synced)?;
         if !list.revocations.is_empty() {
-            self.device.proof_carrier.lock().save_revocations(&list.revocations, &self.device.context.store)?;
+            self.device.proof_carrier.lock().save_revocations(&list.revocations)?;
             self.carry_proofs_to(&stalls);
         }
         Ok(())
@@ -55,10 +57,7 @@ impl Node {
     pub fn revoke_ticket(&self, group: &Group, revocation: &TicketRevocation) -> Result<bool> {
         let (issuer, is_closed) = group.read(|engine, _| Ok((engine.get_own_stall_issuer(), engine.has_ended())))?;
         if issuer == Some(revocation.issuer) && revocation.verify(&DirectVerifier) {
-            self.device
-                .proof_carrier
-                .lock()
-                .save_revocations(std::slice::from_ref(revocation), &self.device.context.store)?;
+            self.device.proof_carrier.lock().save_revocations(std::slice::from_ref(revocation))?;
             if is_closed {
                 self.carry_proofs_to(&self.list_groups());
                 return Ok(true);

@@ -1,12 +1,14 @@
 //! Chooses, opens and joins the stalls that serve a vendor's customers while a till is silent.
 //!
-//! A device opens at most one failover stall for a stall, and none once it knows that staff have closed one of them.
+//! A device runs at most one failover stall for a stall. It opens none once it has left one of them, or knows that staff have
+//! closed one. The device store records both, so neither a deletion nor a restore takes them back.
 
 use huddle_customer::{Standby, TillState};
 use huddle_engine::{Engine, NewGroup, Phase};
 use huddle_types::{Genesis, GroupId, Invite, StallCode};
 
 use super::Node;
+use crate::device_store::StallEnd;
 use crate::error::Result;
 use crate::failover::list_staff;
 use crate::group::Group;
@@ -39,6 +41,10 @@ impl Node {
     /// Sends the customers that wait for the silent stall `group_id` to another.
     pub(crate) fn redirect_customers(&self, group_id: GroupId) -> Result<()> {
         let Some(stall) = self.select_failover_stall(&self.get_stored_group(group_id)?)? else { return Ok(()) };
+        // Without a ledger there is no code, so no customer's `Hello` would show that this till is silent too.
+        if stall.get_status()?.phase == Phase::Joining {
+            self.device.failover.update_standby(&self.device, stall.get_id(), Standby::check_till);
+        }
         // The till sends the chain to a customer that needs it.
         let code = StallCode { chain: Vec::new(), ..stall.create_customer_code()?.stall };
         self.device.failover.update_standby(&self.device, group_id, |standby, now| standby.send_redirect(now, code));
@@ -62,13 +68,19 @@ impl Node {
             if !is_alternative && id != origin {
                 continue;
             }
-            may_open &= !record.is_till;
-            let Ok((group, status)) =
-                self.get_stored_group(id).and_then(|group| Ok((group.clone(), group.get_status()?)))
-            else {
+            let end = self.device.context.store.lock_tables().get_stall_end(id);
+            let Ok(group) = self.get_stored_group(id) else {
+                may_open &= end.is_none();
                 continue;
             };
-            if group.read(|engine, _| Ok(engine.has_ended()))? {
+            // A store that does not open may still be intact.
+            let Ok(status) = group.get_status() else {
+                may_open &= end.is_none() && !record.is_till;
+                continue;
+            };
+            // A voter whose store was restored never sells there again.
+            may_open &= !status.voters.contains(&status.key) || is_alternative && status.store_notice.is_some();
+            if end == Some(StallEnd::Dissolved) || group.read(|engine, _| Ok(engine.has_ended()))? {
                 may_open = false;
             } else if is_alternative && status.voters == [status.key] && status.phase == Phase::Voting {
                 return Ok(Some(group));
@@ -86,12 +98,14 @@ impl Node {
         self.found_stall(&identity, |config| NewGroup::new_failover_stall(config, &identity, origin)).map(Some)
     }
 
-    /// Invites each staff device of the stall `origin` that has never joined this device's failover stall `own_id`.
+    /// Invites each other staff device of the stall `origin` to this device's failover stall `own_id`, unless it has left that.
+    /// A member may have lost its store in a restore.
     pub(crate) fn invite_staff(&self, origin: GroupId, own_id: GroupId) -> Result<()> {
         let own_stall = self.get_stored_group(own_id)?;
-        let members = own_stall.list_members()?;
+        let (members, own_staff) = (own_stall.list_members()?, own_stall.read(|engine, _| Ok(list_staff(engine)))?);
         let staff = self.get_stored_group(origin)?.read(|engine, _| Ok(list_staff(engine)))?;
-        for key in staff.into_iter().map(|each| each.key).filter(|&key| members.iter().all(|member| member.key != key))
+        let has_left = |key| members.iter().any(|member| member.key == key && !own_staff.contains(member));
+        for key in staff.into_iter().map(|each| each.key).filter(|&key| key != self.get_public_key() && !has_left(key))
         {
             let invite = own_stall.create_invite()?;
             self.device.failover.update_standby(&self.device, origin, |standby, _| standby.send_invite(key, &invite));
@@ -99,15 +113,18 @@ impl Node {
         Ok(())
     }
 
-    /// Joins the failover stall of `invite`, which other staff of the stall `origin` have sent, unless this device ever has.
+    /// Joins the failover stall of `invite`, which other staff of the stall `origin` have sent, unless this device has
+    /// its store, or its part in it has ended.
     pub(crate) fn join_failover_stall(&self, origin: GroupId, invite: &Invite) -> Result<()> {
         let (genesis, key) = (&invite.genesis, self.get_public_key());
         let read_staff = |engine: &Engine, _| Ok((engine.get_vendor_key(), list_staff(engine)));
-        let (Some(vendor), staff) = self.get_stored_group(origin)?.read(read_staff)? else { return Ok(()) };
-        let is_known = self.device.read_known_stalls(vendor).get_record(genesis.compute_group_id()).is_some();
+        let (Some(_), staff) = self.get_stored_group(origin)?.read(read_staff)? else { return Ok(()) };
+        let group_id = genesis.compute_group_id();
+        let has_ended = self.device.context.store.lock_tables().get_stall_end(group_id).is_some();
         if let Some(own) = staff.iter().find(|member| member.key == key)
             && genesis.get_failover_origin() == Some(origin)
-            && !is_known
+            && !has_ended
+            && self.get_stored_group(group_id).is_err()
         {
             self.join_group(invite, &own.name)?;
         }

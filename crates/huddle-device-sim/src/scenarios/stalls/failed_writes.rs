@@ -1,0 +1,121 @@
+//! A device acknowledges and attests only what a restart keeps, whatever its disk does.
+
+use std::collections::BTreeSet;
+
+use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
+use huddle_node::Node;
+use huddle_types::{DirectVerifier, Genesis, GroupId};
+
+use super::*;
+use crate::disk_fault::{DiskFault, FileScope};
+
+const DEVICE_STORE_FAULTS: [DiskFault; 2] =
+    [DiskFault::Full(FileScope::DeviceStore), DiskFault::FailedSyncs(FileScope::DeviceStore)];
+
+impl World {
+    fn try_on_node<T>(
+        &self,
+        user: UserId,
+        call: impl FnOnce(&Node) -> huddle_node::Result<T>,
+    ) -> huddle_node::Result<T> {
+        self.query_node(self.users[user].device, call).expect("the device is not running")
+    }
+
+    fn export_verified_statement(&self, user: UserId, group_id: GroupId) -> Box<VerifiedStatement> {
+        let view = self.run_on_node(user, |node| node.export_statement(&node.get_group(group_id)?, None));
+        let Ok(Proof::Statement(statement)) = verify_proof_file(view.file.as_bytes(), None, &DirectVerifier) else {
+            panic!("the file is no valid statement");
+        };
+        statement
+    }
+
+    fn list_attested_stalls(&self, user: UserId, group_id: GroupId) -> BTreeSet<GroupId> {
+        let statement = self.export_verified_statement(user, group_id);
+        statement.get_known_stalls().unwrap().stalls.iter().map(Genesis::compute_group_id).collect()
+    }
+
+    fn pay_printed_code(&self, user: UserId, id: &str) -> huddle_node::Result<SubmissionView> {
+        let code = self.groups[STALL].customer_code.clone().unwrap().into();
+        let options = PurchaseOptions::default();
+        self.try_on_node(user, |node| node.pay_code(&code, "", id.parse().unwrap(), 100, String::new(), options))
+    }
+}
+
+/// Bug 2132.
+#[test]
+fn block_that_is_not_durable_is_neither_acknowledged_nor_attested() {
+    for fault in DEVICE_STORE_FAULTS {
+        let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+        let keys = [(); 2].map(|()| world.issue_ticket().ticket.key);
+        let lists = [BlockList::sign(&keys[..1], &[], &world.issuer), BlockList::sign(&[], &keys[1..], &world.issuer)];
+        let store_list = |world: &World, list| world.try_on_node(TILL, |node| node.store_block_list(list));
+        let list_attested_keys = |world: &World| {
+            let statement = world.export_verified_statement(TILL, world.groups[STALL].id);
+            Vec::from_iter(statement.get_known_stalls().unwrap().get_attestation().unwrap().blocked_tickets.clone())
+        };
+        world.set_disk_fault(world.users[TILL].device, Some(fault));
+        for list in lists.iter().cycle().take(4) {
+            let result = store_list(&world, list);
+            assert_eq!(list_attested_keys(&world), [], "{fault:?}");
+            assert!(result.is_err(), "{fault:?}");
+        }
+        world.set_disk_fault(world.users[TILL].device, None);
+        lists.iter().for_each(|list| store_list(&world, list).unwrap());
+        world.restart_device(TILL);
+        assert_eq!(list_attested_keys(&world), keys[..1], "{fault:?}");
+    }
+}
+
+/// Bug 2125.
+#[test]
+fn statement_names_the_known_stalls_after_a_full_disk() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    let next_id = world.reopen_first_stall(TILL).get_id();
+    let (device, first_id) = (world.users[TILL].device, world.groups[STALL].id);
+    world.advance_time(TIMEOUT);
+    let expected = world.list_attested_stalls(TILL, first_id);
+    assert!(expected.contains(&next_id));
+    world.set_disk_fault(device, Some(DiskFault::Full(FileScope::AllFiles)));
+    let customer = world.add_customer();
+    world.pay_printed_code(customer, "lunch").unwrap();
+    world.expect_within_timeout(|world| world.get_phase(TILL) == Phase::Halted);
+    world.set_disk_fault(device, None);
+    world.expect_within_timeout(|world| world.get_phase(TILL) == Phase::Voting);
+    assert_eq!(world.list_attested_stalls(TILL, first_id), expected);
+}
+
+/// Bug 2133.
+#[test]
+fn purchase_whose_sync_failed_is_not_paid_beside_its_second_attempt() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    let customer = world.add_customer();
+    // The files are open, so the first sync to fail is that of the purchase.
+    world.set_disk_fault(world.users[customer].device, Some(DiskFault::FailedSyncs(FileScope::DeviceStore)));
+    assert_eq!(world.pay_printed_code(customer, "first").unwrap_err().get_code(), "not_synced");
+    world.set_disk_fault(world.users[customer].device, None);
+    world.pay_printed_code(customer, "second").unwrap();
+    assert_eq!(world.wait_for_submission(customer, STALL, "second").state, SubmissionState::Applied);
+    world.restart_device(customer);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.run_on_group(TILL, STALL, Group::get_balance).final_balance, 100);
+}
+
+/// Bug 2135.
+#[test]
+fn imported_key_is_recognized_after_a_crash_at_any_sync_of_its_first_start() {
+    for (crash_countdown, is_imported) in (1..30).flat_map(|countdown| [(countdown, false), (countdown, true)]) {
+        let mut world = create_world(Medium::Broadcast, 0.0);
+        let user = add_user(&mut world, None);
+        let (old_device, device) = (world.users[user].device, world.add_device(user));
+        if is_imported {
+            disk::copy_key(&world.devices[old_device].directory, &world.devices[device].directory);
+        }
+        world.users[user].device = device;
+        world.start_device(device, Some(crash_countdown));
+        world.restart_device(user);
+        let query = huddle_engine::PageQuery { cursor: 0, limit: 1, is_descending: false };
+        let error = world.try_on_node(user, |node| node.read_submitted_entries(GroupId([0; 32]), query)).unwrap_err();
+        let expected = if is_imported { "log_unavailable" } else { "unknown_group" };
+        assert_eq!(error.get_code(), expected, "crash at sync {crash_countdown}");
+    }
+}

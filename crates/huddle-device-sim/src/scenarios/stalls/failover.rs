@@ -1,0 +1,133 @@
+//! Failover after a restore, a deletion, a leave or an unfinished join.
+
+use huddle_types::GroupId;
+
+use super::*;
+
+const SECOND_STANDBY: UserId = 2;
+
+/// The standbys join in turn, so [`STANDBY`] has the first rank.
+fn open_stall_with_two_standbys(medium: Medium) -> World {
+    let mut world = open_stall(medium, 0.0, 2);
+    add_user(&mut world, Some(0));
+    join_group_as(&mut world, SECOND_STANDBY, STALL).unwrap();
+    world.expect_within_timeout(|world| world.get_phase(SECOND_STANDBY) == Phase::Following);
+    world
+}
+
+impl World {
+    /// Kills the till, and returns the failover stall at which the next customer pays.
+    fn fail_over(&mut self) -> GroupId {
+        self.stop_device(self.users[TILL].device);
+        let view = self.buy_with_new_ticket();
+        assert_eq!(view.state, SubmissionState::Applied);
+        view.failover_group_id.unwrap()
+    }
+
+    fn find_phase(&self, user: UserId, group_id: GroupId) -> Option<Phase> {
+        self.run_on_node(user, |node| Ok(node.get_group(group_id).and_then(|group| group.get_status()).ok()))
+            .map(|status| status.phase)
+    }
+
+    #[track_caller]
+    fn expect_phase(&mut self, user: UserId, group_id: GroupId, phase: Phase) {
+        self.expect_within_timeout(|world| world.find_phase(user, group_id) == Some(phase));
+    }
+}
+
+/// Bug 2126.
+#[test]
+fn standby_that_has_seen_the_close_of_a_failover_stall_opens_no_other() {
+    for fault in ["deletion", "restore_without_stall", "restore_with_stall"] {
+        let mut world = open_stall_with_two_standbys(Medium::Broadcast);
+        world.save_backup(SECOND_STANDBY);
+        let failover_id = world.fail_over();
+        world.expect_phase(SECOND_STANDBY, failover_id, Phase::Following);
+        if fault == "restore_with_stall" {
+            world.save_backup(SECOND_STANDBY);
+        }
+        world.run_on_node(STANDBY, |node| {
+            node.get_group(failover_id)?.submit("close".parse().unwrap(), Request::Dissolve {})
+        });
+        world.expect_phase(SECOND_STANDBY, failover_id, Phase::Dissolved);
+        world.stop_device(world.users[STANDBY].device);
+        if fault == "deletion" {
+            world.run_on_node(SECOND_STANDBY, |node| node.delete_last_copy(failover_id));
+        } else {
+            world.restore_backup(SECOND_STANDBY);
+        }
+        assert!(world.buy_with_new_ticket().is_withdrawn, "{fault}");
+    }
+}
+
+/// Bug 2126.
+#[test]
+fn standby_that_is_restored_from_before_the_close_opens_no_failover_stall() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    world.save_backup(STANDBY);
+    world.submit_request(TILL, STALL, "close", Request::Dissolve {});
+    world.expect_within_timeout(|world| world.get_phase(STANDBY) == Phase::Dissolved);
+    world.stop_device(world.users[TILL].device);
+    world.restore_backup(STANDBY);
+    assert!(world.buy_with_new_ticket().is_withdrawn);
+}
+
+/// Bug 2128.
+#[test]
+fn standby_that_has_lost_its_failover_stall_in_a_restore_opens_another() {
+    for has_stall_in_backup in [false, true] {
+        let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+        world.save_backup(STANDBY);
+        let first_id = world.fail_over();
+        if has_stall_in_backup {
+            world.save_backup(STANDBY);
+            (0..2).for_each(|_| assert_eq!(world.fail_over(), first_id));
+        }
+        world.restore_backup(STANDBY);
+        let second_id = world.fail_over();
+        assert_ne!(second_id, first_id);
+        world.restart_device(STANDBY);
+        assert_eq!(world.fail_over(), second_id);
+    }
+}
+
+/// Bug 2128.
+#[test]
+fn staff_that_are_restored_from_before_a_failover_join_its_stall_again() {
+    for medium in [Medium::Broadcast, Medium::Unicast] {
+        let mut world = open_stall_with_two_standbys(medium);
+        world.save_backup(SECOND_STANDBY);
+        let failover_id = world.fail_over();
+        world.expect_phase(SECOND_STANDBY, failover_id, Phase::Following);
+        world.advance_time(TIMEOUT);
+        world.restore_backup(SECOND_STANDBY);
+        world.expect_phase(SECOND_STANDBY, failover_id, Phase::Following);
+    }
+}
+
+#[test]
+fn staff_that_have_left_and_deleted_a_failover_stall_do_not_join_it_again() {
+    let mut world = open_stall_with_two_standbys(Medium::Broadcast);
+    let failover_id = world.fail_over();
+    world.expect_phase(SECOND_STANDBY, failover_id, Phase::Following);
+    world.run_on_node(SECOND_STANDBY, |node| node.get_group(failover_id)?.leave());
+    world.expect_phase(SECOND_STANDBY, failover_id, Phase::Left);
+    world.run_on_node(SECOND_STANDBY, |node| node.delete_last_copy(failover_id));
+    world.fail_over();
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.find_phase(SECOND_STANDBY, failover_id), None);
+}
+
+/// Bug 2127.
+#[test]
+fn standby_whose_join_of_a_failover_stall_is_never_answered_opens_its_own() {
+    let mut world = open_stall_with_two_standbys(Medium::Broadcast);
+    world.stop_device(world.users[TILL].device);
+    let origin_id = world.groups[STALL].id;
+    let failover_id = world.run_on_node(STANDBY, |node| node.find_serving_stall(&node.get_group(origin_id)?)).get_id();
+    let invite = world.run_on_node(STANDBY, |node| node.get_group(failover_id)?.create_invite());
+    world.stop_device(world.users[STANDBY].device);
+    world.run_on_node(SECOND_STANDBY, |node| node.join_group(&invite, ""));
+    assert_ne!(world.fail_over(), failover_id);
+    assert_eq!(world.find_phase(SECOND_STANDBY, failover_id), Some(Phase::Joining));
+}
