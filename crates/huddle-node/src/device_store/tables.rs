@@ -71,7 +71,7 @@ pub(crate) enum StallEnd {
 }
 
 /// How much of its stall a statement proves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StatementExtent {
     pub log_length: u64,
     /// The sale requests and archived accounts that it lacks.
@@ -124,7 +124,7 @@ pub(crate) struct Tables {
     confirmed_archives: BTreeSet<GroupId>,
     is_key_imported: bool,
     stall_ends: BTreeMap<GroupId, StallEnd>,
-    saved_statements: BTreeMap<GroupId, StatementExtent>,
+    pub saved_statements: BTreeMap<GroupId, StatementExtent>,
     pub blocks: BlockStore,
     pub customer: CustomerTables,
 }
@@ -346,7 +346,7 @@ impl Tables {
     /// may take a refund from one copy and the ticket's usage from the other.
     fn credit_sale_returns(&mut self) -> Vec<Row> {
         let mut returns = BTreeMap::<PublicKey, Amount>::new();
-        for (_, record) in self.customer.iter_latest_purchases(u64::MAX) {
+        for (.., record) in self.customer.iter_latest_purchases(u64::MAX) {
             let Some(terms) = record.get_request().map(|request| &request.terms) else { continue };
             for (draw, amount) in terms.draws.iter().zip(terms.split_refunds(record.get_returned_amount())) {
                 if let PaymentSource::Ticket(key) = draw.source
