@@ -64,7 +64,7 @@ impl BlockListCommand {
             bulk_blocks = read_sheet(path, "ticket_key", |sheet| sheet.parse_column("ticket_key", parse_ticket_key))?;
         }
         if let Some((batch_file, journal_file)) = self.batch_file.as_ref().zip(self.journal_file.as_ref()) {
-            bulk_blocks.extend(read_unsold_keys(batch_file, journal_file)?);
+            bulk_blocks.extend(read_unsold_keys(batch_file, journal_file, issuer.get_public_key())?);
         }
         let file = self.decisions.select_file(&self.key_file);
         let decisions = (file.merge_decisions(Decisions { bulk_blocks, ..Decisions::default() }))

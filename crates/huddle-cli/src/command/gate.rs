@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use huddle_types::{Amount, BearerTicket, Currency, KeySeed, ListedTicket, Memo, Name, PublicKey, Ticket};
+use huddle_types::{
+    Amount, BearerTicket, Currency, DirectVerifier, KeySeed, ListedTicket, Memo, Name, PublicKey, Ticket,
+};
 use serde::Serialize;
 use serde_json::json;
 
@@ -132,6 +134,14 @@ impl BatchEntry {
         [self.format_cells(), vec![format_code(&state)]].concat()
     }
 
+    /// Fails unless `issuer` signed the ticket, because anybody can edit its text.
+    fn check_signature(&self, issuer: &PublicKey) -> Result<()> {
+        let is_signed = self.ticket.issuer == *issuer && self.ticket.verify(&DirectVerifier);
+        let message = || format!("the batch's ticket {} is not signed by issuer {issuer}", self.ticket.key);
+        ensure!(is_signed, build_error("invalid_csv", message()));
+        Ok(())
+    }
+
     fn has_secret(&self) -> bool {
         self.text.parse::<BearerTicket>().is_ok()
     }
@@ -165,7 +175,7 @@ pub struct GateFiles {
 
 impl Drawer {
     fn read(batch_file: &Path, journal_file: &Path) -> Result<Self> {
-        let [mut keys, mut marked_keys, mut closed_keys] = [(); 3].map(|()| BTreeSet::new());
+        let (mut batch_tickets, mut marked_keys, mut closed_keys) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
         let entries = read_sheet(batch_file, "ticket", |sheet| {
             let parse_ticket =
                 |text: &str| ListedTicket::parse_any_form(text).map(|listed| (listed.ticket, text.to_owned()));
@@ -181,7 +191,8 @@ impl Drawer {
             for ((row, (ticket, _)), state) in sheet.rows.iter().zip(&tickets).zip(states) {
                 marked_keys.extend((state == TicketState::Sold).then_some(ticket.key));
                 closed_keys.extend((state == TicketState::Closed).then_some(ticket.key));
-                ensure!(keys.insert(ticket.key), row.build_error("an earlier row has the same ticket"));
+                let is_first = batch_tickets.insert(ticket.key, ticket.clone()).is_none();
+                ensure!(is_first, row.build_error("an earlier row has the same ticket"));
                 ensure!(
                     ticket.currency == tickets[0].0.currency,
                     row.build_error("the first ticket has another currency")
@@ -196,7 +207,7 @@ impl Drawer {
         let journal_rows = vec![JOURNAL_HEADER.map(str::to_owned).into()];
         let mut drawer = Self { entries, sales: BTreeMap::new(), closed_keys, journal_rows };
         if !is_empty_journal(journal_file) {
-            drawer.read_journal(journal_file, &keys)?;
+            drawer.read_journal(journal_file, &batch_tickets)?;
         }
         if let Some(key) = marked_keys.iter().find(|key| !drawer.sales.contains_key(key)) {
             return Err(build_error(
@@ -210,8 +221,7 @@ impl Drawer {
         Ok(drawer)
     }
 
-    /// `keys` are those of the batch's tickets.
-    fn read_journal(&mut self, journal_file: &Path, keys: &BTreeSet<PublicKey>) -> Result<()> {
+    fn read_journal(&mut self, journal_file: &Path, batch_tickets: &BTreeMap<PublicKey, Ticket>) -> Result<()> {
         read_sheet(journal_file, "ticket", |sheet| {
             sheet.check_encoding(|_, cell| is_unambiguous_text(cell, ""))?;
             let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
@@ -220,13 +230,22 @@ impl Drawer {
                 .ok_or_else(|| sheet.header.build_error("no column is named \"sale_id\""))?;
             // `huddle issuer reissue` appends the replacements.
             for (row, listed) in sheet.rows.iter().zip(tickets).filter(|(_, listed)| listed.revocation.is_none()) {
-                ensure!(keys.contains(&listed.ticket.key), row.build_error("the ticket is not in --batch"));
+                let is_in_batch = batch_tickets.get(&listed.ticket.key) == Some(&listed.ticket);
+                ensure!(is_in_batch, row.build_error("the ticket is not in --batch"));
                 let is_first = self.sales.insert(listed.ticket.key, row.cells[id_column].clone()).is_none();
                 ensure!(is_first, row.build_error("an earlier row has the same ticket"));
             }
             self.journal_rows = [sheet.header].into_iter().chain(sheet.rows).map(|row| row.cells).collect();
             Ok(())
         })
+    }
+
+    /// Like [`Self::read`], and verifies each ticket, which is too slow for a sale. `issuer` defaults to the first ticket's.
+    fn read_verified(batch_file: &Path, journal_file: &Path, issuer: Option<PublicKey>) -> Result<Self> {
+        let drawer = Self::read(batch_file, journal_file)?;
+        let issuer = issuer.unwrap_or(drawer.entries[0].ticket.issuer);
+        drawer.entries.iter().try_for_each(|entry| entry.check_signature(&issuer))?;
+        Ok(drawer)
     }
 
     fn iter_unsold(&self) -> impl Iterator<Item = &BatchEntry> {
@@ -270,8 +289,8 @@ fn lock_drawer(journal_file: &Path) -> Result<DirectoryLock> {
 }
 
 /// Returns the keys of the tickets in `batch_file` that `journal_file` does not list. Fails if the gate can still sell one.
-pub fn read_unsold_keys(batch_file: &Path, journal_file: &Path) -> Result<Vec<PublicKey>> {
-    let drawer = Drawer::read(batch_file, journal_file)?;
+pub fn read_unsold_keys(batch_file: &Path, journal_file: &Path, issuer: PublicKey) -> Result<Vec<PublicKey>> {
+    let drawer = Drawer::read_verified(batch_file, journal_file, Some(issuer))?;
     let keys = Vec::from_iter(drawer.iter_unsold().map(|entry| entry.ticket.key));
     let message = format!(
         "{} is not closed, so it may lack sales; run `huddle gate close` at the gate, and pass the gate's two files",
@@ -340,7 +359,7 @@ impl GateCommand {
 /// Marks each unsold ticket as closed, if `counted_amount` equals the sum of the sales.
 fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str) -> Result<()> {
     let _lock = lock_drawer(&files.journal_file)?;
-    let mut drawer = Drawer::read(&files.batch_file, &files.journal_file)?;
+    let mut drawer = Drawer::read_verified(&files.batch_file, &files.journal_file, None)?;
     let currency = drawer.get_currency().clone();
     let counted = i128::from(parse_amount(&currency, counted_amount)?);
     let sold_entries = drawer.entries.iter().filter(|entry| drawer.sales.contains_key(&entry.ticket.key));
@@ -401,6 +420,7 @@ fn sell_ticket(
         return Err(build_error("sold_out", message));
     };
     ensure!(entry.has_secret(), build_error("invalid_argument", "--batch is a copy without secrets"));
+    entry.check_signature(&drawer.entries[0].ticket.issuer)?;
     let batch = OutputFile::stage_locked(batch_file, &drawer.encode_batch(Some(&entry.ticket.key)))?;
     let journal_result = OutputFile::stage_locked(journal_file, &drawer.encode_journal(entry, id))?.rename_file()?;
     journal_result.and_then(|()| batch.rename_file()?).with_context(|| describe_recorded_sale(&entry.ticket.key))?;
@@ -415,7 +435,7 @@ struct Denomination {
 }
 
 fn report_drawer(context: &Context, files: &GateFiles, counted_amount: Option<&str>) -> Result<()> {
-    let drawer = Drawer::read(&files.batch_file, &files.journal_file)?;
+    let drawer = Drawer::read_verified(&files.batch_file, &files.journal_file, None)?;
     let (currency, mut by_amount) = (drawer.get_currency(), BTreeMap::new());
     for Ticket { key, value, .. } in drawer.entries.iter().map(|entry| &entry.ticket) {
         let each = by_amount.entry(*value).or_insert(Denomination { amount: *value, ..Denomination::default() });

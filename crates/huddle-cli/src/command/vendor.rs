@@ -14,7 +14,7 @@ use super::issuer::SigningOptions;
 use super::issuer::control_totals::{check_row_count, is_total_word};
 use super::membership::render_qr_code;
 use super::output::build_error;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_unambiguous_text};
+use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_same_name, is_unambiguous_text};
 
 const NAME_COLUMN: &str = "name";
 
@@ -142,14 +142,18 @@ fn is_table_markup(text: &str) -> bool {
 
 fn write_identities(context: &Context, output_file: &Path, identities: &[VendorIdentity], sheet: &Sheet) -> Result<()> {
     let header = [NAME_COLUMN, "vendor_key", "vendor"];
-    let columns = sheet.list_public_columns(&header);
+    let columns = sheet.list_public_columns(&[NAME_COLUMN]);
     let extend_cells = |cells: [String; 3], row: &Row| {
         Vec::from_iter(cells.into_iter().chain(columns.iter().map(|&index| escape_text(&row.cells[index]))))
     };
     let rows = identities.iter().zip(&sheet.rows).map(|(each, row)| {
         extend_cells([escape_text(each.name.as_str()), each.get_key().to_string(), each.to_string()], row)
     });
-    write_file(output_file, encode_sheet(&extend_cells(header.map(str::to_owned), &sheet.header), rows))?;
+    let mut titles = extend_cells(header.map(str::to_owned), &sheet.header);
+    for title in titles[header.len()..].iter_mut().filter(|title| header.iter().any(|name| is_same_name(title, name))) {
+        title.insert_str(0, "input_");
+    }
+    write_file(output_file, encode_sheet(&titles, rows))?;
     let mut text = format!("Issued {} vendor identities to {}.", identities.len(), output_file.display());
     if let Some((cap, first)) = identities.first().and_then(|first| Some((first.ticket_cap?, first))) {
         let total = first.currency.format_money(i128::from(cap) * identities.len() as i128);

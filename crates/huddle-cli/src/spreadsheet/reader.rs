@@ -42,6 +42,8 @@ pub struct Sheet {
     pub header: Row,
     /// The rows below the header that are not empty.
     pub rows: Vec<Row>,
+    /// The name by which the header was found.
+    pub required_column: String,
     pub(super) is_encoding_assumed: bool,
 }
 
@@ -176,7 +178,7 @@ impl Sheet {
         });
         let rows: Vec<_> = rows.collect::<Result<_>>()?;
         ensure!(!rows.is_empty(), header.build_error("no rows follow the header"));
-        Ok(Self { header, rows, is_encoding_assumed })
+        Ok(Self { header, rows, required_column: required_column.to_owned(), is_encoding_assumed })
     }
 
     /// Fails if the code page was assumed and `is_unambiguous(column_name, cell)` is false for a cell. A command must call

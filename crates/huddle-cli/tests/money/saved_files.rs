@@ -125,3 +125,38 @@ async fn csv_file_past_a_limit_is_refused_with_that_limit() {
         assert!(message.contains(expected_cause), "{message:.200}");
     }
 }
+
+#[tokio::test]
+async fn vendors_columns_reach_the_payouts_whatever_their_names() {
+    let festival = Festival::start().await;
+    let operator = &festival.operator;
+    operator.write_file("more.csv", "name,vendor,currency,group\nBeer,V-17,CHF,North\n");
+    operator.run_text("issuer vendor --csv more.csv --output beer.csv --key issuer.key").await;
+    festival.till.run_line("dissolve").await;
+    festival.till.run_line(format!("stall open {}", operator.read_csv("beer.csv")[0]["vendor"])).await;
+    festival.serve_new_customer("Ada", &festival.ticket["ticket"], "4").await;
+    festival.save_statement("Beer").await;
+    let terms = format!("statements --issuer {} --vendors beer.csv", operator.issuer);
+    operator.run_text(format!("payout {terms} --journal payouts --new-journal")).await;
+    let row = operator.read_csv("payouts/batch-1.csv").remove(0);
+    assert_eq!(["input_vendor", "input_currency", "group"].map(|name| &*row[name]), ["V-17", "CHF", "North"]);
+}
+
+#[tokio::test]
+async fn edited_ticket_in_a_gates_files_is_neither_counted_nor_blocked() {
+    let (operator, files) = (Operator::create().await, "--journal gate.csv --json");
+    operator.run_text("issuer batch 2x20 --cashier Ann --key issuer.key --output batch.csv --journal gate.csv").await;
+    for _ in 0..2 {
+        operator.run_text(format!("gate sell 20 --batch batch.csv {files}")).await;
+    }
+    let text = operator.read_csv("gate.csv")[0]["ticket"].clone();
+    let mut edited: huddle_types::ListedTicket = text.parse().unwrap();
+    edited.ticket.value = 1;
+    for name in ["gate.csv", "batch.csv"] {
+        let content = std::fs::read_to_string(operator.get_path(name)).unwrap();
+        operator.write_file(name, content.replace(&text, &edited.to_string()));
+        for command in ["gate report --batch", "issuer block-list --key issuer.key --output blocks.bin --add-unsold"] {
+            get_error_message(operator.run_command(format!("{command} batch.csv {files}")).await, "invalid_csv");
+        }
+    }
+}

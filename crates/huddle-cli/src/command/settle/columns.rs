@@ -7,8 +7,15 @@ use huddle_types::PublicKey;
 
 use crate::spreadsheet::{Sheet, encode_sheet, escape_text};
 
-/// The columns that `huddle issuer` writes.
-const ISSUED_COLUMNS: [&str; 7] = ["amount", "currency", "ticket", "ticket_key", "vendor", "vendor_key", "group"];
+/// Returns the columns that `huddle issuer` writes to a file such as `sheet`.
+fn get_issued_columns(sheet: &Sheet) -> &'static [&'static str] {
+    match sheet.required_column.as_str() {
+        "ticket" => &["amount", "currency", "ticket", "ticket_key"],
+        "vendor" => &["vendor", "vendor_key"],
+        "group" => &["group"],
+        _ => &[],
+    }
+}
 
 #[derive(Default)]
 pub struct InputColumns {
@@ -29,7 +36,7 @@ impl CarriedColumns {
     /// Adds the columns of `sheet` that are not among `skipped_names`. `keys` has one key per row.
     pub fn add_sheet(&mut self, sheet: &Sheet, keys: &[PublicKey], skipped_names: &[&str]) -> Result<()> {
         let mut seen_names = Vec::new();
-        for column in sheet.list_public_columns(&[&ISSUED_COLUMNS, skipped_names].concat()) {
+        for column in sheet.list_public_columns(&[get_issued_columns(sheet), skipped_names].concat()) {
             let title = &sheet.header.cells[column];
             let repeat_count = seen_names.iter().filter(|&&seen| seen == title).count();
             let name = if repeat_count == 0 { title.clone() } else { format!("{title}_{}", repeat_count + 1) };
