@@ -6,7 +6,7 @@ use std::io::Read;
 use flate2::Compression;
 use flate2::read::{ZlibDecoder, ZlibEncoder};
 use huddle_ledger::MAX_FILE_BYTES;
-use huddle_types::{BlockList, Challenge, GroupId, KeyPrefix, PublicKey, codec, get_key_prefix};
+use huddle_types::{BlockList, Challenge, GroupId, Hash, KeyPrefix, PublicKey, codec, get_key_prefix};
 use serde::{Deserialize, Serialize};
 
 /// A collector's request. Each concerns only the issuer that granted the collector's key.
@@ -22,6 +22,8 @@ pub enum Request {
     ExportStatement(GroupId, Challenge),
     /// Frees the last response, and asks for [`Response::Done`].
     Finish,
+    /// Asks for [`Response::DeviceToken`]. Release 0.5.0 answers with [`Response::Failure`].
+    GetDeviceToken,
 }
 
 /// A staff device's response.
@@ -37,6 +39,8 @@ pub enum Response {
     Done,
     /// The request has failed for this reason.
     Failure(String),
+    /// A value that stays the same when the device restarts, and that only it and the issuer's collectors know.
+    DeviceToken(Hash),
 }
 
 /// The blocks that a device holds.

@@ -1,11 +1,11 @@
 //! The operator's side of the exchange.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use huddle_ledger::MAX_FILE_BYTES;
-use huddle_types::{BlockList, Challenge, CollectorIdentity, Destination, Instant, PeerId, Transmit, codec};
+use huddle_types::{BlockList, Challenge, CollectorIdentity, Destination, Hash, Instant, PeerId, Transmit, codec};
 
 use crate::frame::{Body, CHUNK_OVERHEAD_BYTES, Channel, Frame, Hello, Message, SessionId, get_session_id};
 use crate::transfer::{CHUNKS_PER_POLL, Reassembly, iter_chunks};
@@ -17,6 +17,8 @@ pub(crate) const HELLO_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A device is collected again this long after its session has ended or was last heard.
 const SESSION_LIFETIME: Duration = Duration::from_secs(600);
+/// A device that computes one response for this long no longer prolongs the run.
+const COMPUTE_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the queue on a channel that is slower than its stated bitrate.
 const MAX_UNANSWERED_POLLS: usize = 4;
@@ -25,9 +27,20 @@ const AIRTIME_FRACTION: f64 = 0.5;
 /// Anyone can offer a session.
 const MAX_SESSIONS: usize = 4096;
 
+/// A device is known by its session until it has sent its token.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum DeviceId {
+    Session(SessionId),
+    Token(Hash),
+}
+
 struct Session {
     channel: Channel,
+    device: DeviceId,
     heard_at: Instant,
+    /// When the device first offered this session, or last answered in it. Anyone can replay an offer.
+    answered_at: Instant,
+    call_started_at: Instant,
     /// `None` once all calls are made.
     visit: Option<Visit>,
     call: u32,
@@ -58,8 +71,9 @@ pub struct Collector {
     /// The session, sequence and time of each.
     unanswered_polls: VecDeque<(SessionId, u32, Instant)>,
     sequence: u32,
-    /// The sessions that expired before their last statement.
-    expired_count: usize,
+    /// The devices that have offered a session, and whose last statement has not arrived in any.
+    unfinished_devices: BTreeSet<DeviceId>,
+    finished_devices: BTreeSet<DeviceId>,
     next_hello_time: Instant,
     next_poll_time: Instant,
 }
@@ -85,7 +99,8 @@ impl Collector {
             sessions: BTreeMap::new(),
             unanswered_polls: VecDeque::new(),
             sequence: 0,
-            expired_count: 0,
+            unfinished_devices: BTreeSet::new(),
+            finished_devices: BTreeSet::new(),
             next_hello_time: Instant::default(),
             next_poll_time: Instant::default(),
         })
@@ -96,15 +111,19 @@ impl Collector {
         self.next_poll_time.min(self.next_hello_time)
     }
 
-    /// Returns the number of devices in range whose calls are not complete.
+    /// Returns the number of unfinished devices that are answering.
     pub fn count_active_devices(&self, now: Instant) -> usize {
-        self.sessions.values().filter(|session| session.is_active(now)).count()
+        let is_answering = |session: &&Session| now < session.answered_at + SILENCE_TIMEOUT;
+        self.sessions
+            .values()
+            .filter(is_answering)
+            .filter(|each| self.unfinished_devices.contains(&each.device))
+            .count()
     }
 
     /// Returns the number of devices, in range or not, that have statements left to fetch.
     pub fn count_unfinished_devices(&self) -> usize {
-        let visits = self.sessions.values().filter_map(|session| session.visit.as_ref());
-        self.expired_count + visits.filter(|visit| visit.request != Request::Finish).count()
+        self.unfinished_devices.len()
     }
 
     /// Returns the hello and the poll that are due.
@@ -112,9 +131,7 @@ impl Collector {
         let mut transmits = Vec::new();
         if now >= self.next_hello_time {
             self.next_hello_time = now + HELLO_INTERVAL;
-            let unfinished_count = self.count_unfinished_devices();
             self.sessions.retain(|_, session| now < session.heard_at + SESSION_LIFETIME);
-            self.expired_count += unfinished_count - self.count_unfinished_devices();
             transmits.push(Frame::Hello(self.hello.clone()).to_transmit(Destination::Broadcast));
         }
         if now >= self.next_poll_time {
@@ -158,7 +175,10 @@ impl Collector {
                     self.sequence += 1;
                     let session = Session {
                         channel,
+                        device: DeviceId::Session(id),
                         heard_at: now,
+                        answered_at: now,
+                        call_started_at: now,
                         encoded_request: codec::encode(&visit.request),
                         visit: Some(visit),
                         call: self.sequence,
@@ -166,6 +186,9 @@ impl Collector {
                         sequence: 0,
                         served_sequence: 0,
                     };
+                    if !self.finished_devices.contains(&session.device) {
+                        self.unfinished_devices.insert(session.device);
+                    }
                     self.sessions.insert(id, session);
                 }
                 Default::default()
@@ -189,6 +212,10 @@ impl Collector {
         self.unanswered_polls.retain(|&(each_id, each_sequence, _)| each_id != id || each_sequence > sequence);
         let visit = session.visit.as_mut().filter(|_| call == session.call)?;
         session.heard_at = now;
+        let is_computing = matches!(&body, Body::Poll(indices) if indices.is_empty());
+        if !is_computing || now < session.call_started_at + COMPUTE_TIMEOUT {
+            session.answered_at = now;
+        }
         match body {
             Body::Poll(indices) if sequence > session.served_sequence && sequence <= session.sequence => {
                 session.served_sequence = sequence;
@@ -207,6 +234,14 @@ impl Collector {
                 let response = Response::decode_compressed(&content)
                     .unwrap_or_else(|| Response::Failure("its response is unknown or too large".to_owned()));
                 let report = visit.handle_response(response, &self.blocks, self.challenge);
+                self.unfinished_devices.remove(&session.device);
+                session.device = visit.device_token.map_or(session.device, DeviceId::Token);
+                if visit.request == Request::Finish {
+                    self.finished_devices.extend([session.device, DeviceId::Session(id)]);
+                } else if !self.finished_devices.contains(&session.device) {
+                    self.unfinished_devices.insert(session.device);
+                }
+                session.call_started_at = now;
                 self.sequence += 1;
                 (session.call, session.encoded_request) = (self.sequence, codec::encode(&visit.request));
                 Some((Vec::new(), report))

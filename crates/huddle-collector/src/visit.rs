@@ -1,6 +1,6 @@
 //! The sequence of a collector's calls to one device. The blocks come first, so that the statements show them.
 
-use huddle_types::{BlockList, Challenge, GroupId};
+use huddle_types::{BlockList, Challenge, GroupId, Hash};
 
 use crate::{Request, Response};
 
@@ -26,6 +26,8 @@ pub enum Report {
 pub(crate) struct Visit {
     /// The request of the running call.
     pub request: Request,
+    /// From [`Response::DeviceToken`].
+    pub device_token: Option<Hash>,
     /// The last is sent first.
     unsent_parts: Vec<BlockList>,
     unstored_block_count: usize,
@@ -37,12 +39,24 @@ pub(crate) struct Visit {
 
 impl Visit {
     pub fn new() -> Self {
-        let (request, progress) = (Request::GetInventory, (usize::MAX, 0));
-        Self { request, unsent_parts: Vec::new(), unstored_block_count: 0, progress, stalls: Vec::new() }
+        let (request, progress) = (Request::GetDeviceToken, (usize::MAX, 0));
+        Self {
+            request,
+            device_token: None,
+            unsent_parts: Vec::new(),
+            unstored_block_count: 0,
+            progress,
+            stalls: Vec::new(),
+        }
     }
 
     /// Takes the `response` to `request`, which must not be [`Request::Finish`], and selects the next request.
     pub fn handle_response(&mut self, response: Response, blocks: &BlockList, challenge: Challenge) -> Option<Report> {
+        if self.request == Request::GetDeviceToken {
+            self.device_token = if let Response::DeviceToken(token) = response { Some(token) } else { None };
+            self.request = Request::GetInventory;
+            return None;
+        }
         let mut report =
             if let Response::Failure(reason) = &response { Some(Report::Failure(reason.clone())) } else { None };
         match (&self.request, response) {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use huddle_collector::{Collector, Inventory, Report, Request, Response, Server, StallSummary, issue_identity};
 use huddle_types::{
-    BlockList, Challenge, CollectorIdentity, DirectVerifier, GroupId, Instant, KeySeed, PeerId, PublicKey, SecretKey,
-    Transmit, get_key_prefix,
+    BlockList, Challenge, CollectorIdentity, DirectVerifier, GroupId, Hash, Instant, KeySeed, PeerId, PublicKey,
+    SecretKey, Transmit, get_key_prefix,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -25,6 +25,8 @@ struct Staff {
     inventory: Inventory,
     stored_block_count: usize,
     file: String,
+    /// It accepts calls, and never completes one.
+    is_hung: bool,
 }
 
 impl Staff {
@@ -45,6 +47,7 @@ impl Staff {
                 Response::Statement(format!("{} {}", self.stored_block_count, self.file))
             }
             Request::Finish => Response::Done,
+            Request::GetDeviceToken => Response::DeviceToken(Hash::compute("test", &self.file)),
         }
     }
 }
@@ -68,6 +71,7 @@ impl Site {
             server: Server::new(rng.random(), max_payload_bytes),
             inventory: Inventory::default(),
             stored_block_count: 0,
+            is_hung: false,
             file: (0..rng.random_range(file_bytes / 2..file_bytes)).map(|_| rng.random_range('0'..='z')).collect(),
         };
         let staff = (0..staff_count).map(create_staff).collect();
@@ -102,6 +106,11 @@ impl Site {
         }
     }
 
+    fn create_collector(&mut self, identity: CollectorIdentity, blocks: BlockList) -> Collector {
+        let properties = (self.max_payload_bytes, BITRATE_BPS.try_into().unwrap());
+        Collector::new(identity, (blocks, CHALLENGE), self.rng.random(), properties).unwrap()
+    }
+
     /// Runs until each device has reported, or for `timeout_s`. No frame arrives during `outage_s`.
     fn run_collector(
         &mut self,
@@ -110,8 +119,11 @@ impl Site {
         timeout_s: u64,
         outage_s: Range<u64>,
     ) -> Vec<Report> {
-        let properties = (self.max_payload_bytes, BITRATE_BPS.try_into().unwrap());
-        let mut collector = Collector::new(identity, (blocks, CHALLENGE), self.rng.random(), properties).unwrap();
+        let mut collector = self.create_collector(identity, blocks);
+        self.continue_collector(&mut collector, timeout_s, outage_s)
+    }
+
+    fn continue_collector(&mut self, collector: &mut Collector, timeout_s: u64, outage_s: Range<u64>) -> Vec<Report> {
         let (start, mut reports, issuer) = (self.now, Vec::new(), derive_issuer().get_public_key());
         while reports.len() < self.staff.len() && (self.now - start).as_secs() < timeout_s {
             let deadline = collector.get_deadline().max(self.now);
@@ -133,7 +145,7 @@ impl Site {
                 let staff = &mut self.staff[receiver - 1];
                 let (transmits, call) =
                     staff.server.handle_frame(now, (source, &payload), |key| *key == issuer, &DirectVerifier);
-                if let Some(call) = call {
+                if let Some(call) = call.filter(|_| !staff.is_hung) {
                     let response = Server::encode_response(&staff.answer_request(call.request));
                     staff.server.complete_call(call.id, response);
                 }
@@ -204,4 +216,56 @@ fn collector_without_the_issuers_grant_or_its_secret_makes_no_call() {
         assert_eq!(site.run_collector(identity, sign_blocks(1, 0), 60, 0..0), []);
         assert_eq!(site.staff[0].stored_block_count, 0);
     }
+}
+
+#[test]
+fn device_that_restarts_during_its_transfer_counts_once() {
+    for seed in 0..10 {
+        let mut site = Site::new(seed, 1400, 1, 1000);
+        let mut collector = site.create_collector(issue_collector(), sign_blocks(0, 20_000));
+        assert_eq!(site.continue_collector(&mut collector, 15, 0..0), []);
+        assert_eq!(collector.count_unfinished_devices(), 1);
+        site.staff[0].server = Server::new(site.rng.random(), 1400);
+        assert_eq!(site.continue_collector(&mut collector, 500, 0..0).len(), 1);
+        assert_eq!(collector.count_unfinished_devices(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn device_that_only_offers_or_never_completes_a_call_stops_counting_as_active() {
+    let wrong_secret = CollectorIdentity { seed: KeySeed([4; 32]), ..issue_collector() };
+    for (identity, is_hung, timeout_s) in [(wrong_secret, false, 15), (issue_collector(), true, 315)] {
+        let mut site = Site::new(0, 1400, 1, 100);
+        site.staff[0].is_hung = is_hung;
+        let mut collector = site.create_collector(identity, BlockList::default());
+        site.continue_collector(&mut collector, timeout_s, 0..0);
+        for _ in 0..30 {
+            site.continue_collector(&mut collector, 1, 0..0);
+            assert_eq!([collector.count_active_devices(site.now), collector.count_unfinished_devices()], [0, 1]);
+        }
+    }
+}
+
+#[test]
+fn repeated_collection_of_a_device_does_not_count_as_activity() {
+    let mut site = Site::new(0, 1400, 1, 300_000);
+    let mut collector = site.create_collector(issue_collector(), BlockList::default());
+    let mut report_count = site.continue_collector(&mut collector, 100, 0..0).len();
+    for _ in 0..700 {
+        report_count += site.continue_collector(&mut collector, 1, 0..0).len();
+        assert_eq!([collector.count_active_devices(site.now), collector.count_unfinished_devices()], [0, 0]);
+    }
+    assert_eq!(report_count, 2);
+}
+
+#[test]
+fn replayed_hello_does_not_use_up_a_collectors_offers() {
+    let mut site = Site::new(0, 1400, 1, 100);
+    let hello = site.create_collector(issue_collector(), BlockList::default()).handle_timeout(site.now).remove(0);
+    for index in 0..60_000 {
+        let time = site.now + Duration::from_micros(index * 499);
+        site.frames.insert((time, usize::MAX), (1, 7, hello.payload.clone()));
+    }
+    let reports = site.run_collector(issue_collector(), BlockList::default(), 30, 0..0);
+    site.assert_collected(&reports, 0);
 }

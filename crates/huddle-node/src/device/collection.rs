@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use huddle_collector::{Call, Inventory, Request, Response, Server, StallSummary, is_collection_frame};
 use huddle_engine::Error as EngineError;
-use huddle_types::{GroupId, PublicKey, get_key_prefix};
+use huddle_types::{GroupId, Hash, PublicKey, get_key_prefix};
 
 use super::{Device, Frame};
 use crate::error::Result;
@@ -77,6 +77,11 @@ impl Device {
                 Response::Statement(node.export_statement(&group, has_identity.then_some(challenge))?.file)
             }
             Request::Finish => Response::Done,
+            Request::GetDeviceToken => {
+                // Signatures are deterministic, and only this device can compute this one.
+                let signature = self.context.secret_key.sign(&Hash::compute("huddle/collection-device", issuer));
+                Response::DeviceToken(Hash::compute("huddle/collection-token", &signature))
+            }
         })
     }
 }
