@@ -3,7 +3,6 @@
 - **Found by** the clients tester, a model.
 - **Symptom.** With `issuer.key` or `tickets.csv` as `--output`, the command exited with 0, and that file was lost.
 - **Cause.** `statement`, `receipt` and `export` protected only proofs.
-- **Fix.** They refuse with `file_exists` to replace a key file, or a CSV file with a column `ticket`, `vendor` or `top_up`.
-- **Rejected.** Refusing every existing file would break repeated exports to one path, and the replacement of a truncated statement.
-- **Limit.** They replace any other file that `--output` names, also one in a node's data directory.
-- **Test.** `saved_records_replace_no_key_and_no_issued_batch`.
+- **First fix.** A list of protected kinds: key files and issued batches. The tester of suspected faults, a model, then erased the decisions file and a payout batch.
+- **Fix.** An output replaces only an empty file, or one of its own kind: [saved files](../saved-files.md).
+- **Tests.** `saved_records_replace_no_key_and_no_issued_batch`, `output_replaces_only_an_empty_file_or_one_of_its_kind` and `export_replaces_only_an_export_whose_entries_it_has`.

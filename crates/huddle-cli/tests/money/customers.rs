@@ -329,3 +329,16 @@ async fn receipt_exposes_a_till_that_was_rolled_back_with_its_counter() {
     assert_eq!(market.settle_files("ada.json vendor.json").await, (3, "22.00".to_owned(), "38.00".to_owned()));
     assert_eq!(std::fs::read_dir(market.operator.get_path("out/proofs")).unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn receipts_pay_a_lost_tills_sale_to_a_customer_with_a_ledger() {
+    let mut festival = crate::operator_files::Festival::start().await;
+    let code = festival.till.run_text(&["invite", "--stall", "--with-ledger"]).await;
+    let customer = start_customer(&festival.network, "Ada", &festival.ticket["ticket"]).await;
+    customer.run_line(format!("buy {code} 30")).await;
+    festival.till.process.kill().await.unwrap();
+    let directory = festival.operator.get_path("statements");
+    customer.run_line(format!("ticket evidence --all-receipts --output {}", directory.display())).await;
+    let report = festival.run_settle("--json").await.expect_json(3);
+    assert_eq!(crate::operator_files::get_totals(&report)[0], 3000);
+}

@@ -1,9 +1,10 @@
 //! The calls of a customer: pay a stall's code, and read the purchases, the balance and the next action.
 
 use huddle_engine::{
-    CustomerSummary, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
+    CustomerSummary, Engine, Error as EngineError, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView,
+    check_customer_code,
 };
-use huddle_ledger::Proof;
+use huddle_ledger::{Proof, mark_ticket_evidence};
 use huddle_types::{CustomerCode, GroupId, SaleReceipt};
 
 use super::tickets::end_sleep;
@@ -150,12 +151,27 @@ impl Node {
         Ok(receipts)
     }
 
-    /// Like [`Self::list_sale_receipts`], as files for `huddle settle`, each with its stall's id.
+    /// Like [`Self::list_sale_receipts`], as files for `huddle settle`, each with its stall's id. Without
+    /// `is_returned_only` it adds the statement of each stall that this device has joined as a customer, which is the receipt
+    /// of its purchases there.
     pub fn export_sale_receipts(&self, is_returned_only: bool) -> Result<Vec<(GroupId, String)>> {
         let export_receipt = |receipt: SaleReceipt| {
             (receipt.genesis.compute_group_id(), <Proof>::SaleReceipt(Box::new(receipt)).to_json())
         };
-        Ok(self.list_sale_receipts(is_returned_only)?.into_iter().map(export_receipt).collect())
+        let mut files = Vec::from_iter(self.list_sale_receipts(is_returned_only)?.into_iter().map(export_receipt));
+        for group in self.list_groups().iter().filter(|group| !is_returned_only && !group.is_visit()) {
+            let status = group.get_status()?;
+            if !status.is_customer && !status.settings.can_ticket_holders_vote {
+                continue;
+            }
+            match group.update(Engine::export_statement) {
+                Ok(view) => files.push((group.get_id(), mark_ticket_evidence(&view.file).unwrap_or(view.file))),
+                // The store has no ledger, and so no final purchase.
+                Err(Error::Engine(EngineError::NotCaughtUp)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(files)
     }
 
     pub(super) fn delete_visit(&self, group_id: GroupId) -> Result<()> {
