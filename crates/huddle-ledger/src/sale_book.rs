@@ -3,11 +3,11 @@
 //! Invariants: a sale is paid only against its customer's and the issuer's signatures, and at most once. Only the stall's
 //! statements and the customer's own endorsed receipt can reduce it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, DepositTotal, DirectVerifier, GroupId, Name, PaymentSource, PublicKey, SaleId,
-    SaleRequest, SaleResult, SourceFingerprint, SourceGrant, TicketDraws, TicketReturns, TopUp,
+    Account, AccountId, Amount, Balance, DepositTotal, GroupId, Name, PaymentSource, PublicKey, SaleId, SaleRequest,
+    SaleResult, SourceFingerprint, SourceGrant, TicketDraws, TicketReturns,
 };
 
 use crate::sales::TAKINGS;
@@ -25,7 +25,8 @@ struct Claim {
     receipt_refund: Option<Amount>,
     /// The most that the customer's endorsed receipts show as returned, and whether a statement contradicts that one.
     endorsed_return: Option<(Amount, bool)>,
-    sources: Vec<SourceFingerprint>,
+    /// What each ticket or top-up paid, less its refunds.
+    net_draws: Vec<(SourceFingerprint, Amount)>,
 }
 
 /// The sale requests of one stall, from all its statements and receipts.
@@ -42,8 +43,8 @@ pub struct SaleBook {
 pub struct UnpaidSales {
     /// The number of applied sales whose signed request or grant is in no file.
     pub missing_count: usize,
-    /// The tickets and top-ups that paid those.
-    pub missing_sources: BTreeSet<SourceFingerprint>,
+    /// What each ticket or top-up paid in those, less its refunds.
+    pub missing_sources: BTreeMap<SourceFingerprint, Amount>,
     /// What a statement counts as paid, although its customer's receipt contradicts that.
     pub charged_back: Amount,
 }
@@ -88,7 +89,8 @@ impl SaleBook {
                     (book.claims.entry(sale.id).or_default(), index.get_refunded_total(sale.position));
                 let (least, greatest) = claim.statement_refunds.unwrap_or((refunded, refunded));
                 claim.statement_refunds = Some((least.min(refunded), greatest.max(refunded)));
-                claim.sources = sale.draws.iter().map(|draw| draw.source).collect();
+                let draws = sale.draws.iter().zip(sale.split_refunds(least.min(refunded)));
+                claim.net_draws = draws.map(|(draw, refunded)| (draw.source, draw.amount - refunded)).collect();
             }
         }
         for receipt in &receipts {
@@ -110,6 +112,12 @@ impl SaleBook {
         self.insert_request(&receipt.group, receipt.id, request);
         let returned = receipt.result.get_returned_amount(request.terms.get_amount());
         let claim = self.claims.entry(receipt.id).or_default();
+        if claim.net_draws.is_empty() {
+            let draws = request.terms.draws.iter().zip(request.terms.split_refunds(returned));
+            claim.net_draws = (draws
+                .map(|(draw, returned)| (draw.source.compute_fingerprint(&receipt.group), draw.amount - returned)))
+            .collect();
+        }
         if receipt.is_endorsed {
             claim.endorsed_return = claim.endorsed_return.max(Some((returned, is_contradicted)));
         }
@@ -121,6 +129,11 @@ impl SaleBook {
     /// Iterates over the signed requests in the files.
     pub fn iter_requests(&self) -> impl Iterator<Item = &SaleRequest> {
         self.requests.values()
+    }
+
+    /// Lists the applied sales whose signed requests are in the files, by increasing id.
+    pub fn list_applied_ids(&self) -> Vec<SaleId> {
+        self.claims.keys().filter(|id| self.requests.contains_key(id)).copied().collect()
     }
 
     /// Removes the proof that the stall's voters signed contradicting results, if there is one.
@@ -137,21 +150,20 @@ impl SaleBook {
 
     /// Makes [`VerifiedStatement::list_accounts`] return an account for each top-up's payee, and one from
     /// [`FIRST_SALE_ACCOUNT`] on for each sale, which has drawn its tickets and paid the takings. The takings then hold
-    /// these sales in place of those of `statement` alone. Each of the stall's `issued_top_ups` that no file shows is unspent.
-    pub fn add_accounts(&self, statement: &mut VerifiedStatement, issued_top_ups: &[TopUp]) -> UnpaidSales {
+    /// these sales in place of those of `statement` alone.
+    pub fn add_accounts(&self, statement: &mut VerifiedStatement) -> UnpaidSales {
         let mut unpaid = UnpaidSales::default();
-        let (genesis, group) = (statement.genesis().clone(), *statement.group());
-        // A missing account may have redeemed any of them.
-        let accepts_top_ups = genesis.accepts_sale_requests() && statement.get_missing_account_count() == 0;
-        let top_ups = Vec::from_iter(issued_top_ups.iter().filter(|each| accepts_top_ups && each.group == group));
-        if self.claims.is_empty() && top_ups.is_empty() {
+        if self.claims.is_empty() {
             return unpaid;
         }
         let mut builder = AccountBuilder::new(statement);
         for (id, claim) in &self.claims {
             let Some((request, grants)) = self.find_evidence(statement.group(), id) else {
                 unpaid.missing_count += 1;
-                unpaid.missing_sources.extend(&claim.sources);
+                for &(source, amount) in &claim.net_draws {
+                    let total = unpaid.missing_sources.entry(source).or_default();
+                    *total = total.saturating_add(amount);
+                }
                 continue;
             };
             let receipt_refunds = claim.receipt_refund.map(|refunded| (refunded, refunded));
@@ -162,14 +174,7 @@ impl SaleBook {
             }
             builder.add_sale(statement, request, &grants, least.max(endorsed), greatest.max(endorsed));
         }
-        for (source, grant) in top_ups.into_iter().map(TopUp::to_source) {
-            if let PaymentSource::TopUp { payee, series } = source
-                && !unpaid.missing_sources.contains(&source.compute_fingerprint(&group))
-                && grant.verify(&genesis, &group, &source, &DirectVerifier)
-            {
-                builder.credit_top_up(payee, &Name::default(), grant.to_deposit_total(series));
-            }
-        }
+        builder.reserve_missing_draws(statement.group(), &unpaid.missing_sources);
         builder.finish(statement);
         unpaid
     }
@@ -237,6 +242,17 @@ impl AccountBuilder {
             }
         }
         self.sale_accounts.push(account);
+    }
+
+    /// Keeps each credited top-up from paying back what `missing_sources` has for it.
+    fn reserve_missing_draws(&mut self, group: &GroupId, missing_sources: &BTreeMap<SourceFingerprint, Amount>) {
+        for account in &self.accounts {
+            for deposit in &account.deposits {
+                let source = PaymentSource::TopUp { payee: account.key, series: deposit.series };
+                let amount = missing_sources.get(&source.compute_fingerprint(group));
+                self.unproven_balances.extend(amount.map(|&amount| (account.id, amount.min(deposit.total))));
+            }
+        }
     }
 
     /// Returns the account of `key`, which is opened with `name` if necessary and has been credited `total` once.

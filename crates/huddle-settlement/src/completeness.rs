@@ -1,8 +1,8 @@
-//! Decides whether a settlement can be paid as it is.
+//! Lists the open questions of a settlement, and decides which of them delay the leftovers.
 
 use huddle_types::PublicKey;
 
-use crate::{IssuerSettlement, Settlement, StaleSource, TicketHold, Vendor, WithheldGroup};
+use crate::{IssuerSettlement, Settlement, StaleSource, TicketHold, Vendor, WithheldGroup, WithholdingReason};
 
 /// Why the amounts of a [`Settlement`] may differ from what is really owed. `Display` is one line for the operator.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -10,27 +10,51 @@ pub enum IncompleteReason<'a> {
     /// A group is not paid, or only in part.
     #[error("WITHHELD \"{}\" ({}): {}", .0.name, .0.group, .0.reason)]
     WithheldGroup(&'a WithheldGroup),
-    /// A listed vendor handed in no statement.
-    #[error("MISSING \"{}\": no statement of this vendor", .0.name)]
+    /// A vendor handed in no statement.
+    #[error("MISSING \"{}\": no statement of this vendor; add one, or pass --lost-vendor {} if it has none to hand in", .0.name, .0.key)]
     MissingVendor(&'a Vendor),
     /// The files of a stall or a vendor may omit sales.
     #[error("{0}")]
     Stale(&'a StaleSource),
     /// The ticket with the first key has several replacements.
     #[error(
-        "REISSUED MORE THAN ONCE: ticket {} has the replacements {}; deduct its overdraft from their leftovers", .0, join_keys(.1)
+        "REISSUED MORE THAN ONCE: ticket {} has the replacements {}; their excess is reserved from their leftovers, first from any that you block", .0, join_keys(.1)
     )]
     RepeatedReplacement(&'a PublicKey, &'a [PublicKey]),
     /// Tickets have [`TicketHold::Unlisted`].
     #[error(
-        "UNLISTED: no --tickets file lists {0}; if you sold them, add their file, and otherwise your key has leaked"
+        "UNLISTED: no --tickets file lists {0}; if you sold them, add their file or pass --sold-ticket with each key; otherwise your key has leaked, so record each with `huddle issuer block`"
     )]
     UnlistedTickets(HeldTickets),
     /// Tickets have [`TicketHold::BlockedAt`].
     #[error(
-        "BLOCKED: stalls have blocked {0}; add the --tickets file with their replacements, or record each with `huddle issuer block`"
+        "BLOCKED: stalls have blocked {0}; add the --tickets file with their replacements, record each with `huddle issuer block`, or pass --decisions with the file that records them"
     )]
     UnexplainedBlocks(HeldTickets),
+}
+
+impl IncompleteReason<'_> {
+    /// Returns whether any ticket may have paid more than the files show, so that no leftover is final. The operator clears
+    /// such a reason with a file, or by declaring the stall, device or vendor lost. Any other reason concerns known value,
+    /// which is reserved or disputed.
+    pub fn may_hide_sales(&self) -> bool {
+        match self {
+            Self::MissingVendor(_) | Self::Stale(_) => true,
+            Self::RepeatedReplacement(..) | Self::UnlistedTickets(_) | Self::UnexplainedBlocks(_) => false,
+            Self::WithheldGroup(withheld) => match withheld.reason {
+                WithholdingReason::NoStatement => true,
+                WithholdingReason::Conflict(_)
+                | WithholdingReason::ReconciledConflict(_)
+                | WithholdingReason::FounderConflict(_)
+                | WithholdingReason::MissingAccounts(_)
+                | WithholdingReason::MissingSales(_)
+                | WithholdingReason::SaleConflict(_)
+                | WithholdingReason::FailedAudit(_)
+                | WithholdingReason::UnattributedDraws(_)
+                | WithholdingReason::Unregistered(_) => false,
+            },
+        }
+    }
 }
 
 /// The tickets of one currency that have one kind of [`TicketHold`].
@@ -61,7 +85,7 @@ fn join_keys(keys: &[PublicKey]) -> String {
 }
 
 impl Settlement {
-    /// Returns every reason why the operator cannot pay this settlement as it is. `huddle settle` prints them, and exits
+    /// Returns every reason why this settlement may not pay all that is owed. `huddle settle` prints them, and exits
     /// with 3 if there is one, or if it refused a file.
     pub fn list_incomplete_reasons(&self) -> Vec<IncompleteReason<'_>> {
         let repeated = self.repeated_replacements.iter();

@@ -1,8 +1,8 @@
 //! Finds the stalls and vendors whose sales the collected files may omit.
 //!
 //! A statement is *final* if no sale can follow it: its stall is closed, or the operator has declared it lost. For the
-//! replacement of one ticket, a statement that shows its block is final too. Each stall that any file names needs a
-//! final statement, and each listed vendor needs one that it signed, because only that lists its other stalls.
+//! replacement of one ticket, a statement that shows its block is final too. Each stall that any input names needs a
+//! final statement, and each vendor that any input names needs one that it signed, because only that lists its other stalls.
 //!
 //! No clock dates that list. An *answer* is a statement that signs the operator's challenge, or for a replacement the
 //! ticket's block. Each device that opened a stall must answer, because only it knows what it opened next.
@@ -58,7 +58,10 @@ impl fmt::Display for StaleSource {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = &self.name;
         match self.id {
-            SourceId::Stall(group) => write!(formatter, "NOT CLOSED \"{name}\" ({group}): it may have later sales"),
+            SourceId::Stall(group) => write!(
+                formatter,
+                "NOT CLOSED \"{name}\" ({group}): it may have later sales (--lost-stall if it cannot be closed or collected)"
+            ),
             SourceId::Vendor(_) => {
                 write!(formatter, "STALE \"{name}\": the vendor may have a later stall")?;
                 for group in &self.unanswered_stalls {
@@ -107,9 +110,10 @@ impl Coverage<'_> {
         copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
         settlement: &mut Settlement,
     ) {
-        let registered = self.terms.registered_groups.iter().map(|&group| (group, Name::default()));
+        let Terms { registered_groups, paid_groups, issued_top_ups, .. } = self.terms;
+        let listed = registered_groups.iter().chain(paid_groups).chain(issued_top_ups.iter().map(|each| &each.group));
         let mut expected_groups = BTreeMap::new();
-        expected_groups.extend(registered.chain(self.stalls.iter_named_groups()));
+        expected_groups.extend(listed.map(|&group| (group, Name::default())).chain(self.stalls.iter_named_groups()));
         let is_named = |group: &&GroupId| expected_groups.contains_key(group) || copies_by_group.contains_key(group);
         settlement.lost_stalls = self.terms.lost_groups.iter().filter(is_named).copied().collect();
         if !self.terms.lost_devices.is_empty() {
@@ -124,12 +128,14 @@ impl Coverage<'_> {
         }
     }
 
-    /// Returns whether the terms list every payee, and have a challenge for the vendors among them.
+    /// Returns whether the terms list the vendors and have a challenge for them, or else list the stalls of an event without vendors.
     pub fn excludes_unknown_stalls(&self) -> bool {
         let Terms { vendors, registered_groups, challenge, .. } = self.terms;
-        let listed_keys = BTreeSet::from_iter(vendors.iter().map(|vendor| vendor.key));
-        (if vendors.is_empty() { !registered_groups.is_empty() } else { challenge.is_some() })
-            && self.stalls.iter_vendors().all(|vendor| listed_keys.contains(&vendor.key))
+        if vendors.is_empty() {
+            !registered_groups.is_empty() && self.stalls.iter_vendors().next().is_none()
+        } else {
+            challenge.is_some()
+        }
     }
 
     fn requires_answers(&self) -> bool {
@@ -149,20 +155,21 @@ impl Coverage<'_> {
     /// Returns `None` if `vendor` has answered, and otherwise the founders and other staff that have not. `copies` are its files.
     fn find_missing_answers(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<MissingAnswers> {
         let answers = Vec::from_iter(copies.iter().filter(|copy| self.is_answer(copy)));
-        // A founder stores the blocks that its stall orders.
-        let founders = copies.iter().filter(|copy| self.shows_block(copy)).map(|copy| copy.genesis().founder);
-        let devices = BTreeSet::from_iter(answers.iter().filter_map(|copy| copy.get_exporter()).chain(founders));
+        let (last_stalls, staff) = (
+            self.stalls.list_last_stalls(&vendor.key),
+            Vec::from_iter(copies.iter().flat_map(|copy| copy.list_other_staff())),
+        );
+        let devices = BTreeSet::from_iter(answers.iter().filter_map(|copy| copy.get_exporter()));
         let is_missing = |key: &PublicKey| !devices.contains(key) && !self.terms.lost_devices.contains(key);
         let (mut missing, mut lost_devices) = (MissingAnswers::default(), self.terms.lost_devices.clone());
-        for (group, founder) in self.stalls.list_last_stalls(&vendor.key) {
+        for (group, founder) in last_stalls {
             if self.terms.lost_groups.contains(&group) {
                 lost_devices.insert(founder);
-            } else if is_missing(&founder) {
+            } else if is_missing(&founder) && staff.iter().all(|(key, _)| *key != founder) {
                 missing.stalls.push(group);
             }
         }
-        let staff = copies.iter().flat_map(|copy| copy.list_other_staff()).filter(|(key, _)| is_missing(key));
-        for (key, name) in staff {
+        for (key, name) in staff.into_iter().filter(|(key, _)| is_missing(key)) {
             // The least name is kept, so that the order of the files has no effect.
             if missing.devices.get(&key).is_none_or(|kept_name| name.as_str() < kept_name.as_str()) {
                 missing.devices.insert(key, name);
@@ -175,21 +182,30 @@ impl Coverage<'_> {
             .then_some(missing)
     }
 
-    /// Reports each listed vendor that is missing or stale.
+    /// Reports each vendor that is unlisted, missing, lost or stale. It must follow [`Self::report_stalls`].
     pub fn report_vendors(
         &self,
         copies_by_group: &BTreeMap<GroupId, Vec<VerifiedStatement>>,
         settlement: &mut Settlement,
     ) {
         let mut reported_keys = BTreeSet::new();
-        for vendor in self.terms.vendors.iter().filter(|vendor| reported_keys.insert(vendor.key)) {
+        let mut vendors = Vec::from_iter(self.terms.vendors.iter().filter(|vendor| reported_keys.insert(vendor.key)));
+        let listed_count = vendors.len();
+        vendors.extend(self.stalls.iter_vendors().filter(|vendor| reported_keys.insert(vendor.key)));
+        settlement.unlisted_vendors = vendors[listed_count..].iter().copied().cloned().collect();
+        for vendor in vendors {
             let groups = Vec::from_iter(self.stalls.iter_groups(&vendor.key));
             let copies = Vec::from_iter(groups.iter().filter_map(|group| copies_by_group.get(group)).flatten());
             let exports = copies.iter().filter_map(|copy| Some((self.is_final(copy), get_vendor_export_time(copy)?)));
             let export = exports.max();
-            if export.is_none() && !groups.iter().any(|group| self.terms.lost_groups.contains(group)) {
-                settlement.missing_vendors.push(vendor.clone());
-                continue;
+            // Without a list of vendors the leftovers are provisional anyway, and a customer's files may be all that is settled.
+            let is_missing = export.is_none() && !groups.iter().any(|group| self.terms.lost_groups.contains(group));
+            if is_missing && listed_count > 0 {
+                if !self.terms.lost_vendors.contains(&vendor.key) {
+                    settlement.missing_vendors.push(vendor.clone());
+                    continue;
+                }
+                settlement.lost_vendors.push(vendor.clone());
             }
             let is_final_stall = |group: &GroupId| {
                 self.terms.lost_groups.contains(group)
@@ -211,6 +227,20 @@ impl Coverage<'_> {
                 unanswered_stalls: missing.stalls,
                 unanswered_devices: missing.devices,
             }));
+        }
+        self.assign_unnamed_stall(settlement);
+    }
+
+    /// No file ties a stall that was never collected to its vendor. If the operator declares exactly one such stall lost, and
+    /// exactly one vendor is missing, that declaration can have no other purpose.
+    fn assign_unnamed_stall(&self, settlement: &mut Settlement) {
+        let unnamed =
+            Vec::from_iter(self.terms.newly_lost_groups.iter().filter(|id| !settlement.lost_stalls.contains(id)));
+        if let (&[&group], [vendor]) = (&unnamed[..], &settlement.missing_vendors[..])
+            && self.stalls.iter_groups(&vendor.key).next().is_none()
+        {
+            settlement.lost_stalls.push(group);
+            settlement.lost_vendors.append(&mut settlement.missing_vendors);
         }
     }
 }

@@ -1,12 +1,16 @@
-//! Reads and verifies statements and receipts on all cores.
+//! Reads and verifies statements, receipts and ticket lists on all cores.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use huddle_ledger::{MAX_FILE_BYTES, Proof, ProofError, VerifiedStatement, verify_proof_file};
-use huddle_types::DirectVerifier;
-use rayon::iter::{Either, IntoParallelRefIterator, ParallelIterator};
+use huddle_types::{DirectVerifier, ListedTicket, verify_in_batch};
+use rayon::iter::{Either, IndexedParallelIterator, IntoParallelRefIterator, ParallelIterator};
+use rayon::slice::ParallelSlice;
+
+/// How many tickets have their signatures checked together.
+const BATCH_TICKET_COUNT: usize = 256;
 
 /// Why a file contributes no statement.
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +73,15 @@ fn read_statement(path: &Path) -> Result<Vec<VerifiedStatement>, FileError> {
         Proof::SaleConflict(conflict) => Ok(conflict.into_statements().into()),
         _ => Err(FileError::NotStatement),
     }
+}
+
+/// Returns the index of the first of `tickets` that fails [`ListedTicket::verify`].
+pub fn find_forged_ticket(tickets: &[ListedTicket]) -> Option<usize> {
+    let is_forged = |batch: &[ListedTicket]| {
+        !verify_in_batch(&DirectVerifier, |verifier| batch.iter().all(|listed| listed.verify(verifier)))
+    };
+    let start = tickets.par_chunks(BATCH_TICKET_COUNT).position_first(is_forged)? * BATCH_TICKET_COUNT;
+    tickets[start..].iter().position(|listed| !listed.verify(&DirectVerifier)).map(|offset| start + offset)
 }
 
 /// Verifies the files at `paths`, and calls `report_progress` after each, from any thread.

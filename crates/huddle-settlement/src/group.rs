@@ -1,11 +1,11 @@
 //! Settles one group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use huddle_ledger::{Clearing, Payment, VerifiedStatement};
+use huddle_ledger::{Clearing, GroupDebts, Payment, VerifiedStatement};
 use huddle_types::{
-    Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Position, PublicKey, RecordBody,
-    SaleId, TimestampMs,
+    Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Party, Position, PublicKey,
+    RecordBody, TimestampMs,
 };
 use serde::Serialize;
 
@@ -30,9 +30,9 @@ pub struct GroupSettlement {
     pub is_closed: bool,
     /// The number of entries in the statement.
     pub log_length: u64,
-    /// The sales of which a customer's receipt is among the files.
+    /// Whether its ticket holders vote, so that its founder can spend all of the takings.
     #[serde(skip)]
-    pub receipt_sales: BTreeSet<SaleId>,
+    pub can_ticket_holders_vote: bool,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -56,6 +56,9 @@ pub struct GroupSettlement {
     /// The shares of payment requests that were neither paid nor cancelled. No debtor has signed them, so `payments`
     /// does not include them.
     pub unpaid_shares: Vec<UnpaidShare>,
+    /// The open shares of expenses that guests owe.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unpaid_guest_shares: Vec<UnpaidGuestShare>,
     /// The number of open expenses and carried entries. `payments` omits them, and [`huddle_ledger::Debts`] includes them.
     pub expense_entry_count: usize,
 }
@@ -70,6 +73,21 @@ pub struct UnpaidShare {
     /// The debtor, the account that asked, and the amount.
     #[serde(flatten)]
     pub debt: Payment,
+}
+
+/// The open share of a guest, which has no account, in an expense.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct UnpaidGuestShare {
+    /// The expense's position in the log.
+    pub position: Position,
+    /// What the expense is for.
+    pub memo: Memo,
+    /// The debtor.
+    pub guest: Name,
+    /// The account that entered the expense.
+    pub payee: AccountId,
+    /// The share.
+    pub amount: Amount,
 }
 
 /// One account of a [`GroupSettlement`].
@@ -90,6 +108,12 @@ pub struct AccountSettlement {
     /// The sum of the account's deposits and top-ups.
     #[serde(skip)]
     pub deposited: i128,
+    /// An upper bound on the part of `owed_by_issuer` that other accounts paid to it.
+    #[serde(skip)]
+    pub received: i128,
+    /// An upper bound on what it paid to other accounts.
+    #[serde(skip)]
+    pub spent: Amount,
     /// The part that the issuer refuses as possibly drawn twice. [`GroupSettlement::payments`] cover the rest.
     pub disputed: Amount,
     /// The part that the issuer refuses because the group had given it back to a ticket.
@@ -135,6 +159,8 @@ impl GroupSettlement {
                 balance: account.balance,
                 owed_by_issuer: cleared.owed_by_issuer,
                 deposited: account.get_deposited_total(),
+                received: 0,
+                spent: account.spent_total,
                 disputed: 0,
                 charged_back: 0,
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),
@@ -161,7 +187,7 @@ impl GroupSettlement {
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
             log_length: statement.log().length(),
-            receipt_sales: BTreeSet::new(),
+            can_ticket_holders_vote: genesis.extension.can_ticket_holders_vote,
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,
@@ -171,12 +197,30 @@ impl GroupSettlement {
             uncertified_record_count: statement.uncertified_records().len(),
             payments: clearing.payments,
             unpaid_shares: unpaid_shares.collect(),
+            unpaid_guest_shares: list_guest_shares(statement, &certified),
             expense_entry_count: statement.count_expense_entries(),
             accounts,
         };
         let states = Vec::from_iter(certified.iter().map(|&account| (account, get_finding(account))));
         GroupPayouts::new(group, &states, genesis.restricts_ticket_value())
     }
+}
+
+fn list_guest_shares(statement: &VerifiedStatement, accounts: &[&Account]) -> Vec<UnpaidGuestShare> {
+    let mut shares = Vec::new();
+    if statement.count_expense_entries() == 0 {
+        return shares;
+    }
+    for expense in GroupDebts::from_statement(statement).iter_expenses() {
+        let author = accounts.iter().find(|account| account.key == expense.origin.author);
+        for (party, amount) in &expense.open_shares {
+            if let (Party::Guest(guest), Some(position), Some(author)) = (party, expense.position, author) {
+                let (memo, guest) = (expense.memo.clone(), guest.clone());
+                shares.push(UnpaidGuestShare { position, memo, guest, payee: author.id, amount: *amount });
+            }
+        }
+    }
+    shares
 }
 
 fn sum_balance_changes(records: &[LogRecord]) -> BTreeMap<AccountId, i128> {

@@ -2,22 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{Fingerprint, GroupId, PublicKey};
+use huddle_types::{Fingerprint, GroupId, PaymentSource, PublicKey};
 use rayon::iter::{IntoParallelRefIterator, ParallelExtend, ParallelIterator};
 use serde::Serialize;
 
-use crate::{IssuerSettlement, Terms, TicketAmounts, TicketSettlement};
+use crate::{IssuerSettlement, Terms, TicketFingerprints, TicketSettlement};
 
-/// Why a ticket's undrawn value is [`TicketAmounts::reserved`] and not its leftover.
+/// Why a ticket's undrawn value is [`crate::TicketAmounts::reserved`] and not its leftover.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TicketHold {
-    /// The issuer signed the ticket, but it is not among [`Terms::issued_tickets`].
+    /// The issuer signed the ticket, but it is not among [`Terms::issued_tickets`], and no decision explains it.
     Unlisted,
     /// The ticket is among [`Terms::blocked_tickets`], and has no replacement.
     Blocked,
     /// This stall has blocked the ticket, and neither the terms nor a double-draw proof explain why.
     BlockedAt(GroupId),
+    /// An account of this stall has used the ticket, and no file shows how much it drew in all.
+    MissingAccount(GroupId),
+    /// The ticket is one of several replacements of a ticket. Only their excess is reserved.
+    RepeatedReplacement,
 }
 
 /// The tickets that one stall has blocked.
@@ -56,34 +60,57 @@ fn find_blocking_stalls(
     stalls_by_key
 }
 
-/// Moves the leftover of each ticket of `book` that has a [`TicketHold`] to its reserved value. `blocks_by_stall` has
-/// each accepted stall.
-pub(crate) fn hold_leftovers(
-    book: &mut IssuerSettlement,
-    blocks_by_stall: &BTreeMap<GroupId, StallBlocks>,
-    terms: &Terms,
-) {
+/// Reserves what each ticket of `book` has paid in the sales whose signed requests are missing.
+pub(crate) fn reserve_missing_sales(book: &mut IssuerSettlement, fingerprints: &TicketFingerprints) {
+    let stalls = Vec::from_iter(fingerprints.missing_sources.iter().filter(|(_, amounts)| !amounts.is_empty()));
+    let sum_missing_draws = |ticket: &TicketSettlement| -> i128 {
+        let source = PaymentSource::Ticket(ticket.key);
+        let amounts = stalls.iter().filter_map(|(group, amounts)| amounts.get(&source.compute_fingerprint(group)));
+        amounts.copied().map(i128::from).sum()
+    };
+    let amounts: Vec<_> = book.tickets.par_iter().map(sum_missing_draws).collect();
+    for (index, amount) in amounts.into_iter().enumerate() {
+        book.reserve_leftover(index, amount);
+    }
+}
+
+/// Moves the leftover of each ticket of `book` that has a [`TicketHold`] to its reserved value.
+pub(crate) fn hold_leftovers(book: &mut IssuerSettlement, fingerprints: &TicketFingerprints, terms: &Terms) {
+    reserve_missing_sales(book, fingerprints);
+    let incomplete_stalls =
+        Vec::from_iter(fingerprints.missing_credentials.iter().filter(|(_, each)| !each.is_empty()));
     let listed =
         BTreeSet::from_iter(terms.issued_tickets.iter().map(|each| (each.key, &each.currency, each.value.into())));
-    let stalls_by_key = find_blocking_stalls(book, blocks_by_stall);
+    let stalls_by_key = find_blocking_stalls(book, &fingerprints.blocks);
     let find_hold = |ticket: &TicketSettlement| {
-        if !listed.is_empty() && !listed.contains(&(ticket.key, &book.currency, ticket.amounts.value)) {
-            return Some(TicketHold::Unlisted);
+        let is_blocked = terms.blocked_tickets.contains(&ticket.key);
+        let is_listed = listed.is_empty()
+            || listed.contains(&(ticket.key, &book.currency, ticket.amounts.value))
+            || terms.sold_tickets.contains(&ticket.key);
+        if !is_listed {
+            return Some(if is_blocked { TicketHold::Blocked } else { TicketHold::Unlisted });
         }
-        // The leftover of a replaced ticket is a refund that came after the replacement.
-        if ticket.amounts.leftover == 0 || ticket.replaced_by.is_some() {
+        if ticket.amounts.leftover == 0 {
             return None;
         }
-        if terms.blocked_tickets.contains(&ticket.key) {
+        let mut stalls = incomplete_stalls.iter();
+        if let Some((group, _)) =
+            stalls.find(|(group, each)| each.contains(&Fingerprint::compute(group, &ticket.key.0)))
+        {
+            return Some(TicketHold::MissingAccount(**group));
+        }
+        // The leftover of a replaced ticket is a refund that came after the replacement.
+        if ticket.replaced_by.is_some() {
+            return None;
+        }
+        if is_blocked {
             return Some(TicketHold::Blocked);
         }
         stalls_by_key.get(&ticket.key).filter(|_| ticket.proof.is_none()).map(|&group| TicketHold::BlockedAt(group))
     };
-    book.tickets.iter_mut().for_each(|ticket| ticket.hold = find_hold(ticket));
-    for ticket in book.tickets.iter_mut().filter(|ticket| ticket.hold.is_some()) {
-        let leftover = ticket.amounts.leftover;
-        let change = TicketAmounts { reserved: leftover, leftover: -leftover, ..TicketAmounts::default() };
-        ticket.amounts += change;
-        book.totals.tickets += change;
+    let holds: Vec<_> = book.tickets.par_iter().map(find_hold).collect();
+    for (index, hold) in holds.into_iter().enumerate().filter(|(_, hold)| hold.is_some()) {
+        book.tickets[index].hold = hold;
+        book.reserve_leftover(index, i128::MAX);
     }
 }

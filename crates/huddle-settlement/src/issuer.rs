@@ -10,7 +10,7 @@ use huddle_types::{
 use serde::Serialize;
 
 use crate::ceilings::Ceilings;
-use crate::{GroupSettlement, Terms, TicketHold};
+use crate::{GroupSettlement, ReservedTopUp, Terms, TicketHold};
 
 /// What one issuer owes in one currency.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -25,6 +25,25 @@ pub struct IssuerSettlement {
     pub payouts: Vec<Payout>,
     /// Each ticket, by key.
     pub tickets: Vec<TicketSettlement>,
+    /// The value of [`Terms::issued_top_ups`] that is paid to nobody, and is not in `totals`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reserved_top_ups: Vec<ReservedTopUp>,
+}
+
+impl IssuerSettlement {
+    /// Moves up to `max_amount` of the leftover of `tickets[index]` to its reserved value, and returns how much.
+    pub(crate) fn reserve_leftover(&mut self, index: usize, max_amount: i128) -> i128 {
+        let amount = max_amount.min(self.tickets[index].amounts.leftover);
+        let change = TicketAmounts { reserved: amount, leftover: -amount, ..TicketAmounts::default() };
+        self.tickets[index].amounts += change;
+        self.totals.tickets += change;
+        amount
+    }
+
+    /// Returns the sum of `reserved_top_ups`.
+    pub fn sum_reserved_top_ups(&self) -> i128 {
+        self.reserved_top_ups.iter().map(|top_up| i128::from(top_up.amount)).sum()
+    }
 }
 
 /// The sums of an [`IssuerSettlement`]. They reconcile exactly: `owed + disputed == deposited + tickets.drawn`.
@@ -35,7 +54,7 @@ pub struct Totals {
     /// The value that was drawn twice in groups that are not registered, or in two stalls of one vendor, once for each
     /// account that may bear it, and each group's [`GroupSettlement::unassigned`].
     pub disputed: i128,
-    /// The sum of the deposits and top-ups that groups credited.
+    /// The sum of the deposits and top-ups that groups credited, and of the unused top-ups that are paid back.
     pub deposited: i128,
     /// The sums over all tickets.
     pub tickets: TicketAmounts,
@@ -65,8 +84,8 @@ pub struct TicketAmounts {
     pub value: i128,
     /// The draws in settled groups, less their refunds.
     pub drawn: i128,
-    /// The value that the holder signed over in uncertified records or withheld groups, or whose refund is contested,
-    /// and the undrawn value of a ticket with a [`TicketHold`].
+    /// The value that the holder signed over in uncertified records, withheld groups or sales without a signed
+    /// request, or whose refund is contested, and the undrawn value of a ticket with a [`TicketHold`].
     pub reserved: i128,
     /// The value of the tickets that replaced this one.
     pub reissued: i128,
@@ -129,6 +148,22 @@ struct IssuerBook {
     totals: Totals,
     payouts: BTreeMap<(PublicKey, bool), Payout>,
     tickets: Vec<TicketSettlement>,
+    reserved_top_ups: Vec<ReservedTopUp>,
+}
+
+impl IssuerBook {
+    /// Adds the amounts of `added` to the payout of its key.
+    fn add_payout(&mut self, added: Payout) {
+        if added.amount + added.disputed > 0 {
+            let new_payout = Payout { amount: 0, unclosed_amount: 0, disputed: 0, ..added };
+            let payout = self.payouts.entry((added.key, added.is_vendor)).or_insert(new_payout);
+            payout.amount += added.amount;
+            payout.unclosed_amount += added.unclosed_amount;
+            payout.disputed += added.disputed;
+            self.totals.owed += added.amount;
+            self.totals.disputed += added.disputed;
+        }
+    }
 }
 
 impl IssuerBooks {
@@ -176,16 +211,8 @@ impl IssuerBooks {
         book.totals.deposited += group.deposited;
         book.totals.disputed += group.unassigned;
         let mut add_payout = |key, name: &Name, is_vendor, amount: i128, disputed: i128| {
-            if amount + disputed > 0 {
-                let new_payout =
-                    Payout { key, name: name.clone(), is_vendor, amount: 0, unclosed_amount: 0, disputed: 0 };
-                let payout = book.payouts.entry((key, is_vendor)).or_insert(new_payout);
-                payout.amount += amount;
-                payout.unclosed_amount += if group.is_closed { 0 } else { amount };
-                payout.disputed += disputed;
-                book.totals.owed += amount;
-                book.totals.disputed += disputed;
-            }
+            let unclosed_amount = if group.is_closed { 0 } else { amount };
+            book.add_payout(Payout { key, name: name.clone(), is_vendor, amount, unclosed_amount, disputed });
         };
         for account in &group.accounts {
             let (amount, disputed) = (i128::from(account.owed_by_issuer), i128::from(account.disputed));
@@ -199,6 +226,14 @@ impl IssuerBooks {
                 add_payout(account.key, &account.name, false, amount, disputed);
             }
         }
+    }
+
+    /// Adds a top-up that no settled account shows: the `repaid` part, and the `reserved` part.
+    pub fn add_unused_top_up(&mut self, book_key: (PublicKey, Currency), repaid: Payout, reserved: ReservedTopUp) {
+        let book = self.by_issuer.entry(book_key).or_default();
+        book.totals.deposited += repaid.amount;
+        book.add_payout(repaid);
+        book.reserved_top_ups.extend((reserved.amount > 0).then_some(reserved));
     }
 
     fn sum_claims<'a>(&self, index: &'a DrawIndex) -> BTreeMap<&'a Ticket, i128> {
@@ -226,12 +261,13 @@ impl IssuerBooks {
         }
         (self.by_issuer.into_iter())
             .filter(|((issuer, _), _)| Some(*issuer) == terms.issuer)
-            .map(|((issuer, currency), IssuerBook { totals, payouts, tickets })| IssuerSettlement {
+            .map(|((issuer, currency), IssuerBook { totals, payouts, tickets, reserved_top_ups })| IssuerSettlement {
                 issuer,
                 currency,
                 totals,
                 payouts: payouts.into_values().collect(),
                 tickets,
+                reserved_top_ups,
             })
             .collect()
     }

@@ -4,7 +4,9 @@
 //! final state is paid out, and the result does not depend on the order or the repetition of statements.
 
 mod ceilings;
+mod claims;
 mod completeness;
+mod continuity;
 mod coverage;
 mod disputes;
 mod files;
@@ -14,24 +16,27 @@ mod issuer;
 mod lookup;
 mod payouts;
 mod remainder;
+mod replacements;
 mod selection;
+mod top_ups;
 mod vendors;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_ledger::{FIRST_SALE_ACCOUNT, VerifiedStatement};
-use huddle_types::{Challenge, Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TopUp};
+use huddle_types::{Amount, Challenge, Fingerprint, GroupId, PublicKey, SourceFingerprint, Ticket, TopUp};
 use serde::Serialize;
 
+use crate::continuity::GroupEvidence;
 use crate::coverage::Coverage;
 use crate::disputes::Claimant;
 use crate::selection::Selection;
 
 pub use completeness::{HeldTickets, IncompleteReason};
 pub use coverage::{SourceId, StaleSource};
-pub use files::{FileError, RefusedFile, read_statements};
-pub use group::{AccountSettlement, GroupSettlement, UnpaidShare};
+pub use files::{FileError, RefusedFile, find_forged_ticket, read_statements};
+pub use group::{AccountSettlement, GroupSettlement, UnpaidGuestShare, UnpaidShare};
 pub use holds::TicketHold;
 pub use huddle_ledger::{MAX_FILE_BYTES, Payment};
 pub use issuer::{IssuerSettlement, Payout, TicketAmounts, TicketSettlement, Totals};
@@ -41,6 +46,7 @@ pub use payouts::{
 };
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};
+pub use top_ups::ReservedTopUp;
 pub use vendors::Vendor;
 
 /// What the operator contributes to a settlement. Friends who settle a kitty use the default.
@@ -53,16 +59,26 @@ pub struct Terms {
     /// that drew the operator's tickets is withheld. If there is no stall of either kind and `vendors` is empty, every
     /// group is paid except for the value that was drawn twice, which is disputed.
     pub registered_groups: BTreeSet<GroupId>,
-    /// The vendors that got an identity, so that those with no statement are reported.
+    /// The vendors that got an identity, so that those with no statement are reported. Any other that a file shows must
+    /// answer too.
     pub vendors: Vec<Vendor>,
     /// The stalls whose staff can no longer save a statement. Their files, if any, count as final.
     pub lost_groups: BTreeSet<GroupId>,
+    /// The `lost_groups` that the operator has declared in this run. If one of them is in no other input, and one vendor has no
+    /// file, it counts as that vendor's.
+    pub newly_lost_groups: BTreeSet<GroupId>,
+    /// The keys of the vendors that need no statement, because they have none to hand in.
+    pub lost_vendors: BTreeSet<PublicKey>,
+    /// The groups of [`PayoutJournal::list_groups`]. Each needs a statement.
+    pub paid_groups: BTreeSet<GroupId>,
     /// The keys of the staff devices that can no longer save a statement. They need not answer.
     pub lost_devices: BTreeSet<PublicKey>,
     /// The tickets that the operator sold. Unless this is empty, any other has [`TicketHold::Unlisted`].
     pub issued_tickets: Vec<Ticket>,
+    /// The keys of further tickets that the operator sold. The statements hold their signed values.
+    pub sold_tickets: BTreeSet<PublicKey>,
     /// The top-ups that the operator sold. A stall learns of one only when it is spent or redeemed, so its payee gets an
-    /// unused one back only if it is listed here.
+    /// unused one back only if it is listed here. The group of each needs a final statement.
     pub issued_top_ups: Vec<TopUp>,
     /// The tickets that replaced each lost one, by the lost ticket's key. Each of them is valid.
     pub replacements: BTreeMap<PublicKey, BTreeSet<Ticket>>,
@@ -82,40 +98,52 @@ pub struct Settlement {
     pub groups: Vec<GroupSettlement>,
     /// The groups that are not paid, or only in part.
     pub withheld_groups: Vec<WithheldGroup>,
-    /// The [`Terms::vendors`] whose staff handed in no statement. What their customers' files show is still paid.
+    /// The vendors whose staff handed in no statement. What their customers' files show is still paid.
     pub missing_vendors: Vec<Vendor>,
+    /// The vendors that the files show, and that are not among [`Terms::vendors`]. They are checked and paid like those.
+    pub unlisted_vendors: Vec<Vendor>,
+    /// The vendors that have no statement, and need none by the operator's decision.
+    pub lost_vendors: Vec<Vendor>,
     /// The keys of the replacements of each ticket that has several.
     pub repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
     /// The stalls and vendors that may have sold more than their files show. What those show is paid.
     pub stale_sources: Vec<StaleSource>,
-    /// The [`Terms::lost_groups`] that are registered, or that a file names.
+    /// The [`Terms::lost_groups`] that any other input names.
     pub lost_stalls: Vec<GroupId>,
     /// The [`Terms::lost_devices`] that a file names as staff.
     pub lost_devices: Vec<PublicKey>,
-    /// False if a stall that no file names may have drawn from the tickets, or if the settlement is not complete. To
-    /// exclude such a stall, the terms must list every payee, and each vendor must have signed [`Terms::challenge`].
+    /// False if a stall that no file names may have drawn from the tickets, or if [`IncompleteReason::may_hide_sales`] holds
+    /// for any reason. To exclude such a stall, the terms must list the payees, and each vendor must have signed
+    /// [`Terms::challenge`].
     pub are_leftovers_final: bool,
+    /// For each group of [`Terms::issuer`] that has a file, also if it is withheld.
+    #[serde(skip)]
+    evidence: BTreeMap<GroupId, GroupEvidence>,
 }
 
-/// What the groups of [`Terms::issuer`] hold about tickets that they name only by a fingerprint.
+/// What the accepted groups of [`Terms::issuer`] hold about tickets that they name only by a fingerprint.
 #[derive(Default)]
 struct TicketFingerprints {
     /// The tickets that each group's missing accounts used.
     missing_credentials: BTreeMap<GroupId, BTreeSet<Fingerprint>>,
-    /// The tickets and top-ups that paid each stall's sales whose requests are missing.
-    missing_sources: BTreeMap<GroupId, BTreeSet<SourceFingerprint>>,
-    /// The tickets that each accepted stall has blocked.
+    /// What tickets and top-ups paid in each stall's sales whose requests are missing.
+    missing_sources: BTreeMap<GroupId, BTreeMap<SourceFingerprint, Amount>>,
+    /// The tickets that each stall has blocked.
     blocks: BTreeMap<GroupId, holds::StallBlocks>,
 }
 
 /// Settles each group at its latest statement.
 pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
     let (mut settlement, fingerprints) = settle_groups(statements, terms, None);
-    settlement.currencies.iter_mut().for_each(|book| holds::hold_leftovers(book, &fingerprints.blocks, terms));
+    for book in &mut settlement.currencies {
+        holds::hold_leftovers(book, &fingerprints, terms);
+        replacements::reserve_excess(book, terms);
+    }
     settlement.repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
         .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
         .collect();
-    settlement.are_leftovers_final &= settlement.is_complete() && settlement.stale_sources.is_empty();
+    settlement.are_leftovers_final &=
+        !settlement.list_incomplete_reasons().iter().any(IncompleteReason::may_hide_sales);
     settlement
 }
 
@@ -138,9 +166,9 @@ fn settle_groups(
     coverage.report_vendors(&copies_by_group, &mut settlement);
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
     let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
-    let mut receipt_sales = BTreeMap::new();
+    let mut top_ups = top_ups::TopUpBook::new(terms);
     for (group, copies) in copies_by_group {
-        receipt_sales.insert(group, copies.iter().filter_map(VerifiedStatement::get_receipt_sale).collect());
+        let mut evidence = GroupEvidence::from_copies(&copies);
         let attestations = copies.iter().filter_map(|copy| copy.get_known_stalls()?.get_attestation());
         let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
@@ -153,11 +181,18 @@ fn settle_groups(
             books.ceilings.add_statement(&selection.statement, None);
         }
         if terms.issuer == Some(selection.statement.genesis().issuer) {
-            fingerprints.missing_credentials.insert(group, std::mem::take(&mut selection.missing_credentials));
-            fingerprints.missing_sources.insert(group, std::mem::take(&mut selection.unpaid_sales.missing_sources));
-            if stalls.is_accepted(&group, terms) {
+            let is_accepted = stalls.is_accepted(&group, terms);
+            if is_accepted {
+                fingerprints.missing_credentials.insert(group, selection.missing_credentials.clone());
+                fingerprints.missing_sources.insert(group, selection.unpaid_sales.missing_sources.clone());
                 let blocked = selection.statement.get_blocked_tickets().clone();
                 fingerprints.blocks.insert(group, holds::StallBlocks { fingerprints: blocked, attested_keys });
+            } else {
+                selection.withhold_unregistered();
+            }
+            // A group that has taken the operator's money may be a stall that the operator has forgotten to list.
+            let is_funded = selection.is_funded() || top_ups.has_group(&group);
+            if is_accepted || is_funded && lost_ticket.is_none() {
                 settlement.stale_sources.extend(selection.stale_since_ms.map(|known_until_ms| StaleSource {
                     id: SourceId::Stall(group),
                     name: name.clone(),
@@ -165,10 +200,11 @@ fn settle_groups(
                     unanswered_stalls: Vec::new(),
                     unanswered_devices: BTreeMap::new(),
                 }));
-            } else {
-                selection.withhold_unregistered();
             }
+            evidence.add_selection(&mut selection, is_accepted, is_funded);
+            settlement.evidence.insert(group, evidence);
         }
+        top_ups.examine_group(&selection);
         let (is_payable, Selection { statement, reasons, .. }) = (selection.is_payable(), selection);
         let withheld = reasons.into_iter().map(|reason| WithheldGroup { group, name: name.clone(), reason });
         settlement.withheld_groups.extend(withheld);
@@ -189,13 +225,13 @@ fn settle_groups(
         for (mut group, withheld) in payouts.into_iter().map(withholding::GroupPayouts::into_settlement) {
             group.accounts.retain(|account| account.account < FIRST_SALE_ACCOUNT);
             group.add_sale_charge_back(sale_charge_backs[&group.group]);
-            group.receipt_sales = receipt_sales.remove(&group.group).unwrap_or_default();
             settlement.groups.push(group);
             settlement.withheld_groups.extend(withheld);
         }
     }
     settlement.groups.sort_by_key(|group| group.group);
     settlement.groups.iter().for_each(|group| books.add_payouts(group));
+    top_ups.add_payouts(&mut books);
     settlement.currencies = books.into_settlements(terms);
     (settlement, fingerprints)
 }

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{AccountId, Currency, GroupId, Hash, Name, PublicKey, SaleId};
+use huddle_types::{Currency, GroupId, Hash, Name, PublicKey, SaleId};
 use serde::{Deserialize, Serialize};
 
-use crate::{IssuerSettlement, Settlement, Terms};
+use crate::claims::{list_claims, offset_overpayments};
+use crate::continuity::{check_evidence, is_evidence_recorded, record_evidence};
+use crate::{Settlement, Terms};
 
 const PARTS_PER_MILLION: u32 = 1_000_000;
 
@@ -68,6 +70,16 @@ pub struct Payee {
     pub key: PublicKey,
     /// The unit of its amounts.
     pub currency: Currency,
+    /// The group whose takings a [`PayeeKind::Stall`] is paid. Release 0.5 summed the groups of one founder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<GroupId>,
+}
+
+impl Payee {
+    /// Returns the id of its row in the operator's lists: that of its group if it has one, and otherwise its key.
+    pub fn get_row_key(&self) -> PublicKey {
+        self.group.map_or(self.key, |group| PublicKey(group.0))
+    }
 }
 
 /// One payee of a [`PayoutBatch`].
@@ -82,7 +94,7 @@ pub struct PayoutLine {
     pub owed: i128,
     /// The operator's share of `owed`.
     pub commission: i128,
-    /// The sum that the earlier batches paid.
+    /// What the earlier batches paid of this value, in this line or in another.
     pub paid_before: i128,
 }
 
@@ -110,14 +122,20 @@ pub struct PayoutBatch {
     pub is_final: bool,
     /// The rate of each payee that has none of its own.
     pub commission_rate: CommissionRate,
-    /// The payees that have a rate of their own, by key.
+    /// The payees that have a rate of their own, by [`Payee::get_row_key`].
     pub own_rates: BTreeMap<PublicKey, CommissionRate>,
-    /// The length of each settled group's log.
+    /// The length of the log of each group that the operator accepts or pays.
     pub log_lengths: BTreeMap<GroupId, u64>,
     /// The group and the id of each sale that had a receipt among the files, which may prove more than any log.
     pub receipt_sales: BTreeSet<(GroupId, SaleId)>,
     /// By payee.
     pub lines: Vec<PayoutLine>,
+    /// See [`Terms::registered_groups`]. The id of a batch of release 0.5 covers neither this field nor the next.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub registered_groups: BTreeSet<GroupId>,
+    /// The stalls that a receipt contradicted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub contradicted_groups: BTreeSet<GroupId>,
 }
 
 impl PayoutBatch {
@@ -126,14 +144,24 @@ impl PayoutBatch {
         Hash::compute("huddle/payout-batch", self)
     }
 
-    fn has_same_inputs(&self, other: &Self) -> bool {
-        let list_entitlements = |batch: &Self| {
-            Vec::from_iter(batch.lines.iter().map(|line| (line.payee.clone(), line.owed, line.commission)))
+    pub(crate) fn iter_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.log_lengths.keys().chain(&self.registered_groups).copied()
+    }
+
+    /// Returns whether this batch pays and records nothing beyond `last`.
+    fn is_covered_by(&self, last: &Self) -> bool {
+        let sum_entitlements = |batch: &Self| {
+            let mut totals: BTreeMap<Payee, (i128, i128)> = BTreeMap::new();
+            for line in &batch.lines {
+                let (owed, commission) = totals.entry(Payee { group: None, ..line.payee.clone() }).or_default();
+                (*owed, *commission) = (*owed + line.owed, *commission + line.commission);
+            }
+            totals
         };
-        (self.is_final, self.commission_rate, &self.own_rates, &self.log_lengths)
-            == (other.is_final, other.commission_rate, &other.own_rates, &other.log_lengths)
-            && self.receipt_sales == other.receipt_sales
-            && list_entitlements(self) == list_entitlements(other)
+        (self.is_final, self.commission_rate, &self.own_rates) == (last.is_final, last.commission_rate, &last.own_rates)
+            && is_evidence_recorded(self, last)
+            && self.lines.iter().all(|line| line.compute_payment() == 0)
+            && sum_entitlements(self) == sum_entitlements(last)
     }
 }
 
@@ -144,7 +172,7 @@ pub struct PayoutOptions {
     pub is_final: bool,
     /// The rate for all takings since the start of the event. By default it is that of the last batch, or zero.
     pub commission_rate: Option<CommissionRate>,
-    /// The payees that have a rate of their own, by key. Any other keeps its own rate of the last batch, if it had one.
+    /// The payees that have a rate of their own, by [`Payee::get_row_key`]. Any other keeps its own rate of the last batch, if it had one.
     pub own_rates: BTreeMap<PublicKey, CommissionRate>,
 }
 
@@ -159,23 +187,26 @@ pub enum PayoutError {
     Issuer,
     /// The files show less of a group than the last batch had.
     #[error(
-        "the last batch paid for {expected_length} entries of group {group}, and these files settle {length}; pass the earlier statements too"
+        "the last batch paid for {expected_length} entries of group {group}, and these files settle {length}; pass the earlier statements too, or --lost-stall {group} if no copy of them exists"
     )]
     ShorterLog {
         /// The group.
         group: GroupId,
         /// The length of its log in the last batch.
         expected_length: u64,
-        /// The length in the settlement, or 0 if that omits the group.
+        /// The length in the settlement, or 0 if the group has no file.
         length: u64,
     },
-    /// The files lack a customer's receipt from this group that the last batch had.
+    /// The files lack a customer's receipt from this group that the last batch had, and no statement replaces it.
     #[error(
-        "the last batch had a customer's receipt from group {0} that these files lack; pass the earlier receipts too"
+        "the last batch had a customer's receipt from group {0} that these files lack; pass the earlier receipts too, or a later statement of the stall, or --lost-stall {0} if neither exists"
     )]
     MissingReceipt(GroupId),
+    /// This group was among the [`Terms::registered_groups`] of the last batch, and is not now.
+    #[error("the last batch had stall {0} in --stalls; pass that file again, or --lost-stall {0} to drop the stall")]
+    UnregisteredStall(GroupId),
     /// A final batch needs [`Settlement::are_leftovers_final`].
-    #[error("the settlement is incomplete or its leftovers are provisional")]
+    #[error("the files may omit sales, so the leftovers are provisional")]
     NotFinal,
 }
 
@@ -190,6 +221,11 @@ impl PayoutJournal {
     /// The batches, oldest first.
     pub fn batches(&self) -> &[PayoutBatch] {
         &self.batches
+    }
+
+    /// Lists the groups of the last batch, for [`Terms::paid_groups`].
+    pub fn list_groups(&self) -> BTreeSet<GroupId> {
+        self.batches.last().into_iter().flat_map(PayoutBatch::iter_groups).collect()
     }
 
     /// Appends `batch`, which must follow the last one.
@@ -214,19 +250,7 @@ impl PayoutJournal {
         let last = self.batches.last();
         let issuer =
             terms.issuer.filter(|&key| last.is_none_or(|last| last.issuer == key)).ok_or(PayoutError::Issuer)?;
-        let groups = settlement.groups.iter().filter(|group| group.issuer == issuer);
-        let log_lengths = BTreeMap::from_iter(groups.clone().map(|group| (group.group, group.log_length)));
-        for (&group, &expected_length) in last.into_iter().flat_map(|last| &last.log_lengths) {
-            let length = log_lengths.get(&group).copied().unwrap_or(0);
-            if length < expected_length {
-                return Err(PayoutError::ShorterLog { group, expected_length, length });
-            }
-        }
-        let receipt_sales =
-            BTreeSet::from_iter(groups.flat_map(|group| group.receipt_sales.iter().map(|&id| (group.group, id))));
-        if let Some(&(group, _)) = last.and_then(|last| last.receipt_sales.difference(&receipt_sales).next()) {
-            return Err(PayoutError::MissingReceipt(group));
-        }
+        last.map_or(Ok(()), |last| check_evidence(last, &settlement.evidence, terms))?;
         if options.is_final && !settlement.are_leftovers_final {
             return Err(PayoutError::NotFinal);
         }
@@ -235,60 +259,32 @@ impl PayoutJournal {
         own_rates.extend(&options.own_rates);
         let mut claims =
             BTreeMap::from_iter(self.paid_totals.iter().map(|(payee, (name, _))| (payee.clone(), (name.clone(), 0))));
-        claims.extend(
-            settlement.currencies.iter().flat_map(|book| list_claims(book, settlement, &terms.registered_groups)),
-        );
-        let lines = claims.into_iter().filter_map(|(payee, (name, owed))| {
+        claims.extend(list_claims(settlement, terms, last));
+        let mut lines = Vec::new();
+        for (payee, (name, owed)) in claims {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
-            let rate = own_rates.get(&payee.key).copied().unwrap_or(commission_rate);
+            let rate = own_rates.get(&payee.get_row_key()).or(own_rates.get(&payee.key)).unwrap_or(&commission_rate);
             let commission = if is_takings { rate.compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
-            let is_listed = (is_takings || options.is_final) && (owed > 0 || paid_before > 0);
-            is_listed.then_some(PayoutLine { payee, name, owed, commission, paid_before })
+            lines.push(PayoutLine { payee, name, owed, commission, paid_before });
+        }
+        offset_overpayments(&mut lines, settlement, terms);
+        lines.retain(|line| {
+            (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });
-        let (previous_id, is_final) = (last.map(PayoutBatch::compute_id), options.is_final);
-        let lines = lines.collect();
-        let batch = PayoutBatch {
-            previous_id,
+        let mut batch = PayoutBatch {
+            previous_id: last.map(PayoutBatch::compute_id),
             issuer,
-            is_final,
+            is_final: options.is_final,
             commission_rate,
             own_rates,
-            log_lengths,
-            receipt_sales,
+            log_lengths: BTreeMap::new(),
+            receipt_sales: BTreeSet::new(),
             lines,
+            registered_groups: BTreeSet::new(),
+            contradicted_groups: BTreeSet::new(),
         };
-        Ok(last.is_none_or(|last| !last.has_same_inputs(&batch)).then_some(batch))
+        record_evidence(&mut batch, &settlement.evidence, terms);
+        Ok(last.is_none_or(|last| !batch.is_covered_by(last)).then_some(batch))
     }
-}
-
-/// Lists each payee of `book`, with its name and what it is owed.
-fn list_claims(
-    book: &IssuerSettlement,
-    settlement: &Settlement,
-    registered_groups: &BTreeSet<GroupId>,
-) -> Vec<(Payee, (Name, i128))> {
-    let mut takings_by_founder: BTreeMap<PublicKey, i128> = BTreeMap::new();
-    let groups =
-        settlement.groups.iter().filter(|group| (group.issuer, &group.currency) == (book.issuer, &book.currency));
-    for group in groups.filter(|group| group.vendor.is_none() && registered_groups.contains(&group.group)) {
-        let Some(founder) = group.find_account(AccountId(0)) else { continue };
-        *takings_by_founder.entry(founder.key).or_default() +=
-            (i128::from(founder.owed_by_issuer) - founder.deposited).max(0);
-    }
-    let build_payee = |kind, key| Payee { kind, key, currency: book.currency.clone() };
-    let mut claims = Vec::new();
-    for payout in &book.payouts {
-        let takings = takings_by_founder.get(&payout.key).copied().unwrap_or(0);
-        let parts = if payout.is_vendor {
-            vec![(PayeeKind::Vendor, payout.amount)]
-        } else {
-            vec![(PayeeKind::Stall, takings), (PayeeKind::Member, payout.amount - takings)]
-        };
-        claims
-            .extend(parts.into_iter().map(|(kind, owed)| (build_payee(kind, payout.key), (payout.name.clone(), owed))));
-    }
-    let leftovers = book.tickets.iter().map(|ticket| (ticket.key, ticket.amounts.leftover));
-    claims.extend(leftovers.map(|(key, leftover)| (build_payee(PayeeKind::Ticket, key), (Name::default(), leftover))));
-    claims
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use huddle_ledger::{HistoryConflict, SaleBook, SaleConflict, UnpaidSales, VerifiedStatement};
-use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, TimestampMs, codec};
+use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, SaleId, TimestampMs, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
@@ -57,7 +57,7 @@ pub enum WithholdingReason {
         "{0} of its draws were drawn twice or given back, and the files do not show who received them; that much is withheld from each account that may have, so decide who bears it and pay out the rest"
     )]
     UnattributedDraws(String),
-    /// The group is registered or a file names it, and no valid statement of it was collected.
+    /// An input names the group, and no valid statement of it was collected.
     #[error("no valid statement was collected; add one, or pass --lost-stall with its id if no device has it any more")]
     NoStatement,
     /// The group drew the operator's tickets, and is not among [`Terms::registered_groups`].
@@ -92,6 +92,8 @@ pub(crate) struct Selection {
     pub stale_since_ms: Option<TimestampMs>,
     /// The sale requests that `statement` does not pay.
     pub unpaid_sales: UnpaidSales,
+    /// See [`SaleBook::list_applied_ids`].
+    pub applied_sales: Vec<SaleId>,
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -136,7 +138,8 @@ impl Selection {
         });
         let mut sales = SaleBook::new(&copies);
         let mut selection = Self::merge_accounts(copies, terms, is_final);
-        selection.unpaid_sales = sales.add_accounts(&mut selection.statement, &terms.issued_top_ups);
+        selection.unpaid_sales = sales.add_accounts(&mut selection.statement);
+        selection.applied_sales = sales.list_applied_ids();
         let missing_count = selection.unpaid_sales.missing_count;
         selection.reasons.extend((missing_count > 0).then_some(WithholdingReason::MissingSales(missing_count)));
         selection.reasons.extend(sales.take_conflict().map(Box::new).map(WithholdingReason::SaleConflict));
@@ -145,13 +148,13 @@ impl Selection {
 
     /// Merges the accounts of the sorted `copies`.
     fn merge_accounts(mut copies: Vec<VerifiedStatement>, terms: &Terms, is_final: FinalityTest) -> Self {
-        let (mut reasons, unpaid_sales) = (Vec::new(), UnpaidSales::default());
+        let (mut reasons, unpaid_sales, applied_sales) = (Vec::new(), UnpaidSales::default(), Vec::new());
         let latest = pop_latest(&mut copies, &mut reasons);
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
             let stale_since_ms = find_stale_time(std::slice::from_ref(&latest), is_final);
             let statement = latest.add_earlier_accounts(&copies);
-            return Self { statement, reasons, missing_credentials, stale_since_ms, unpaid_sales };
+            return Self { statement, reasons, missing_credentials, stale_since_ms, unpaid_sales, applied_sales };
         };
         copies.push(latest.clone());
         // Debts between members have no signed total that could be shared out.
@@ -176,6 +179,7 @@ impl Selection {
             missing_credentials,
             stale_since_ms: find_stale_time(&heads, is_final),
             unpaid_sales,
+            applied_sales,
         }
     }
 
@@ -194,6 +198,14 @@ impl Selection {
         if drawn > 0 {
             self.reasons.push(WithholdingReason::Unregistered(self.statement.genesis().currency.format_money(drawn)));
         }
+    }
+
+    /// Returns whether the group shows any draw or deposit.
+    pub fn is_funded(&self) -> bool {
+        self.statement
+            .list_accounts()
+            .iter()
+            .any(|account| account.get_drawn_total() + account.get_deposited_total() > 0)
     }
 
     /// Returns whether the group is paid by `statement`.

@@ -104,7 +104,10 @@ impl GroupPayouts {
     }
 
     /// Returns the final payouts, and the group's name if the operator must decide who bears a refusal.
-    pub fn into_settlement(self) -> (GroupSettlement, Option<WithheldGroup>) {
+    pub fn into_settlement(mut self) -> (GroupSettlement, Option<WithheldGroup>) {
+        for (account, exposure) in self.group.accounts.iter_mut().zip(&self.exposures) {
+            account.received = exposure.received;
+        }
         let withheld = (self.unattributed > 0).then(|| WithheldGroup {
             group: self.group.group,
             name: self.group.name.clone(),

@@ -126,12 +126,13 @@ fn listed_top_up_is_paid_back_once_whether_it_was_unused_spent_or_redeemed() {
     stall.sell(&TestSource::from_top_up(&top_ups[1], keys[1].clone()), 0..200);
     let complete = close_stall(&mut stall);
     let partial = read_file(Proof::Statement(Box::new(stall.export_sales_statement(..0)))).unwrap();
-    for (statement, expected, expected_total) in [(complete, [500, 300, 500], 1500), (partial, [500, 0, 500], 1000)] {
+    for (statement, expected, expected_total) in [(complete, [500, 300, 500], 1500), (partial, [500, 300, 500], 1300)] {
         let settlement = settle(vec![statement], &Terms { issued_top_ups: top_ups.clone(), ..create_terms() });
         let book = &settlement.currencies[0];
         let find_payout = |key: &SecretKey| book.payouts.iter().find(|payout| payout.key == key.get_public_key());
         assert_eq!(keys.each_ref().map(|key| find_payout(key).map_or(0, |payout| payout.amount)), expected);
         assert_eq!((book.totals.owed, book.totals.deposited), (expected_total, expected_total));
+        assert_eq!(book.sum_reserved_top_ups(), 1500 - expected_total);
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::text_form::define_text_form;
-use crate::{Name, PublicKey, TextFormError, Ticket, TicketRevocation, VendorIdentity, parse_ticket_text};
+use crate::{Name, PublicKey, TextFormError, Ticket, TicketRevocation, VendorIdentity, Verifier, parse_ticket_text};
 
 /// A ticket that cannot be spent. `Display` and `FromStr` use `huddle-listed-ticket:...`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct ListedTicket {
 define_text_form!(ListedTicket, "listed-ticket");
 
 impl ListedTicket {
-    /// Parses its own text form, or that of a ticket or a replacement.
+    /// Parses its own text form, or that of a ticket or a replacement. Anybody can edit those: see [`Self::verify`].
     pub fn parse_any_form(text: &str) -> Result<Self, TextFormError> {
         match text.parse() {
             Err(TextFormError::Prefix(_)) => {
@@ -25,6 +25,13 @@ impl ListedTicket {
             }
             result => result,
         }
+    }
+
+    /// Returns whether the ticket's issuer signed both the ticket and the revocation.
+    pub fn verify(&self, verifier: &dyn Verifier) -> bool {
+        let is_signed =
+            |revocation: &TicketRevocation| revocation.issuer == self.ticket.issuer && revocation.verify(verifier);
+        self.ticket.verify(verifier) && self.revocation.as_ref().is_none_or(is_signed)
     }
 }
 

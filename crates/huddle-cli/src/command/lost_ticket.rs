@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use huddle_settlement::{Remainder, Terms, compute_remainder};
-use huddle_types::{BearerTicket, KeySeed, ListedTicket, PublicKey, ReplacementTicket, Ticket, TicketRevocation};
+use huddle_types::{
+    Amount, BearerTicket, Hash, KeySeed, ListedTicket, PublicKey, ReplacementTicket, SecretKey, Ticket,
+    TicketRevocation,
+};
 use rustix::fs::{FlockOperation, flock};
 use serde_json::json;
 
@@ -12,9 +15,13 @@ use super::context::Context;
 use super::files::{EncodingOption, lock_parent_directory, write_file};
 use super::membership::render_qr_code;
 use super::output::build_error;
+use super::settle::columns::CarriedColumns;
 use super::settle::decisions::{DecisionFile, Decisions, DecisionsOption, LossOptions};
-use super::settle::inputs::{read_all_statements, read_stall_ids, read_vendors};
-use super::settle::staleness::{describe_lost_device, describe_lost_stall, describe_stale_source};
+use super::settle::inputs::read_all_statements;
+use super::settle::lists::{PayeeLists, parse_sold_tickets};
+use super::settle::staleness::{
+    describe_lost_device, describe_lost_stall, describe_lost_vendor, describe_stale_source,
+};
 use crate::spreadsheet::{COPY_ONLY_LETTER, Sheet, escape_text, is_unambiguous_text};
 
 #[derive(clap::Args)]
@@ -93,6 +100,12 @@ pub struct ReissueCommand {
     /// Likewise for the stalls that have no vendor identity: a CSV file with their ids in a column named "group"
     #[arg(long, value_name = "FILE")]
     stalls: Option<PathBuf>,
+    /// Likewise for the stalls of the top-ups in this file, as for `huddle settle`; may be repeated
+    #[arg(long, value_name = "FILE")]
+    top_ups: Vec<PathBuf>,
+    /// Print the replacement that --tickets already lists, and issue nothing
+    #[arg(long)]
+    reprint: bool,
     #[command(flatten)]
     losses: LossOptions,
     /// Reissue although a stall is neither closed nor shows the block; what the ticket has paid there since is your loss
@@ -114,8 +127,7 @@ impl ReissueCommand {
                 sheet.header.number == 1,
                 sheet.header.build_error("the file is rewritten, so remove the rows above this header")
             );
-            super::gate::check_not_batch(&sheet)?;
-            let tickets = sheet.parse_column("ticket", ListedTicket::parse_any_form)?;
+            let tickets = parse_sold_tickets(&sheet)?;
             Ok((sheet, tickets))
         })?;
         let refuse = |cause: &str| build_error("invalid_argument", format!("ticket {lost_key} {cause}"));
@@ -126,12 +138,18 @@ impl ReissueCommand {
         if let Some(index) =
             tickets.iter().position(|listed| listed.revocation.as_ref().is_some_and(|each| each.key == lost_key))
         {
-            return Err(refuse(&format!(
-                "was already reissued; row {} holds the replacement",
-                sheet.rows[index].number
-            )));
+            let (listed, number) = (&tickets[index].ticket, sheet.rows[index].number);
+            let replacement = issue_replacement(lost, listed.value, &issuer);
+            let is_printable = replacement.bearer.ticket == *listed;
+            if !(self.reprint && is_printable) {
+                let advice = if is_printable { "; --reprint prints its text" } else { "" };
+                return Err(refuse(&format!("was already reissued; row {number} lists the replacement{advice}")));
+            }
+            let view = json!({ "ticket": replacement.to_string(), "ticket_key": listed.key, "amount": listed.value });
+            return context.output.print_value(&view, self.lost.render_text(&replacement.to_string())?);
         }
-        let Remainder { leftover: remainder, reserved, stale_sources, lost_stalls, lost_devices } =
+        ensure!(!self.reprint, refuse(&format!("has no replacement in {}", self.tickets_file.display())));
+        let Remainder { leftover: remainder, reserved, stale_sources, lost_stalls, lost_devices, lost_vendors } =
             self.compute_remainder(lost)?;
         let reserved_text = (reserved > 0).then(|| {
             format!(
@@ -154,14 +172,14 @@ impl ReissueCommand {
             );
             return Err(build_error("stale_statement", message));
         }
-        let replacement = ReplacementTicket {
-            bearer: BearerTicket::issue(lost.currency.clone(), remainder, KeySeed(rand::random()), &issuer),
-            revocation,
-        };
+        let replacement = issue_replacement(lost, remainder, &issuer);
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
         // The decisions may be in the directory of the tickets, whose lock is not reentrant.
         drop(directory_lock);
-        self.losses.record_losses(&lost_stalls, &lost_devices, &self.lost.select_decision_file());
+        let decisions = self.losses.select_applied(&lost_stalls, &lost_devices, &lost_vendors);
+        if !decisions.is_empty() {
+            self.lost.select_decision_file().record_decisions(decisions);
+        }
 
         let (amount, block) = (lost.currency.format_money(remainder), replacement.revocation.to_string());
         // The lost device spends a contested refund again if it saw the history with that refund.
@@ -179,6 +197,7 @@ impl ReissueCommand {
         text.extend((!stale_sources.is_empty()).then(|| format!("\n\nAccepted as stale:\n{stale_text}")));
         text.extend(lost_stalls.iter().map(|group| format!("\n\n{}", describe_lost_stall(group))));
         text.extend(lost_devices.iter().map(|key| format!("\n\n{}", describe_lost_device(key))));
+        text.extend(lost_vendors.iter().map(|vendor| format!("\n\n{}", describe_lost_vendor(vendor))));
         if self.vendors.is_empty() && self.stalls.is_none() {
             eprintln!("warning: without --vendors or --stalls, a stall that no file names is not noticed");
         }
@@ -192,32 +211,33 @@ impl ReissueCommand {
             "stale_sources": stale_sources,
             "lost_stalls": lost_stalls,
             "lost_devices": lost_devices,
+            "lost_vendors": lost_vendors,
         });
         context.output.print_value(&view, text)
     }
 
     /// Returns the value of `lost` that no statement shows as drawn.
     fn compute_remainder(&self, lost: &Ticket) -> Result<Remainder> {
-        let statements = read_all_statements(&self.statements)?;
-        let registered_groups = self.stalls.as_deref().map(read_stall_ids).transpose()?.unwrap_or_default();
-        let vendors = read_vendors(&self.vendors, Some(lost.issuer))?;
-        let Decisions { lost_stalls: mut lost_groups, mut lost_devices, .. } =
-            self.lost.select_decision_file().read_decisions()?;
-        lost_groups.extend(&self.losses.lost_stalls);
-        lost_devices.extend(&self.losses.lost_devices);
-        compute_remainder(
-            statements,
-            Terms {
-                registered_groups,
-                vendors,
-                lost_groups,
-                lost_devices,
-                blocked_tickets: [lost.key].into(),
-                ..Terms::default()
-            },
-            lost,
-        )
-        .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
+        let lists = PayeeLists { vendors: &self.vendors, stalls: self.stalls.as_ref(), top_ups: &self.top_ups };
+        let mut terms =
+            lists.read_terms(Some(lost.issuer), &EncodingOption::default(), &mut CarriedColumns::default())?;
+        let files =
+            self.lost.decisions.list_files([&self.lost.key_file, &self.tickets_file].into_iter().map(PathBuf::as_path));
+        Decisions::apply_files(&files, &self.losses, &mut terms)?;
+        let statements = read_all_statements(&self.statements, &terms)?;
+        compute_remainder(statements, Terms { blocked_tickets: [lost.key].into(), ..terms }, lost)
+            .map_err(|missing| build_error("invalid_argument", format!("--statements has {missing}")))
+    }
+}
+
+/// Returns the replacement of `lost` with `value`. Equal arguments give the same ticket, so that an interrupted command loses no
+/// secret, and a repeated one creates no further value. Its seed derives from a deterministic signature that is never published.
+fn issue_replacement(lost: &Ticket, value: Amount, issuer: &SecretKey) -> ReplacementTicket {
+    let secret = issuer.sign(&Hash::compute("huddle/replacement-secret", &(lost, value)));
+    let seed = KeySeed(Hash::compute("huddle/replacement-seed", &secret).0);
+    ReplacementTicket {
+        bearer: BearerTicket::issue(lost.currency.clone(), value, seed, issuer),
+        revocation: TicketRevocation::sign(lost.key, issuer),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Records each payout as a batch in a journal, so that no run pays what an earlier one has paid.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
@@ -11,7 +12,7 @@ use huddle_types::{Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::context::Context;
-use super::files::{create_directory, lock_parent_directory, read_file, write_file};
+use super::files::{create_directory, lock_parent_directory, read_file, sync_parent_directory, write_file};
 use super::format::{format_code, format_table};
 use super::output::{Unsuccessful, build_error};
 use super::settle::columns::InputColumns;
@@ -28,8 +29,8 @@ const BATCH_PREFIX: &str = "batch-";
     huddle payout statements --issuer KEY --vendors vendors.csv --journal payouts\n  \
     huddle payout statements --issuer KEY --vendors vendors.csv --journal payouts --tickets tickets.csv \
     --challenge huddle-challenge:... --final\n\n\
-    Pay the column \"pay\" of each batch-N.csv once. With --final, the exit status is 3 and no batch is written unless \
-    the settlement is complete.")]
+    Pay the column \"pay\" of each batch-N.csv once. With --final, the exit status is 3 and no batch is written while \
+    the files may omit sales. Any other open question only reserves its own value, which a later final batch can pay.")]
 pub struct PayoutCommand {
     #[command(flatten)]
     inputs: SettlementInputs,
@@ -60,7 +61,7 @@ struct BatchFile {
 struct BatchView<'a> {
     id: Hash,
     number: usize,
-    /// False if an earlier run with the same inputs has recorded it.
+    /// False if an earlier run with the same inputs has recorded it and written its CSV file.
     is_new: bool,
     path: String,
     lines: Vec<LineView<'a>>,
@@ -110,7 +111,9 @@ impl PayoutCommand {
             build_error("invalid_journal", format!("{} {cause}", directory.display()))
         };
         ensure!(self.new_journal || directory.try_exists()?, empty_error());
-        let report = self.inputs.compute_report()?;
+        let paid_groups =
+            if directory.try_exists()? { read_journal(directory)?.list_groups() } else { BTreeSet::new() };
+        let report = self.inputs.compute_report(paid_groups)?;
         let options = PayoutOptions {
             is_final: self.is_final,
             commission_rate: self.commission_rate,
@@ -128,56 +131,96 @@ impl PayoutCommand {
                     .print_value(&report, format!("{}\n\nNo batch is written: {error}.", report.describe()))?;
                 return Err(Unsuccessful::Rejected.into());
             }
-            result => result.map_err(|error| build_error("invalid_argument", error))?,
+            result => result.map_err(|error| {
+                let lines = [error.to_string()].into_iter().chain(report.iter_refusals());
+                build_error("invalid_argument", Vec::from_iter(lines).join("\n"))
+            })?,
         };
-        let is_new = new_batch.is_some();
         if let Some(batch) = new_batch {
             let file = BatchFile { id: batch.compute_id(), batch };
-            write_file(&get_batch_path(directory, journal.batches().len() + 1, "json"), serde_json::to_vec(&file)?)?;
+            record_batch(directory, journal.batches().len() + 1, &file, &report.columns)?;
             journal.append_batch(file.batch)?;
         }
-        // A crash may have followed the record of an earlier batch, whose payments count as made.
-        for (batch, number) in journal.batches().iter().zip(1..) {
-            let path = get_batch_path(directory, number, "csv");
-            if !path.try_exists()? {
-                write_file(&path, encode_batch(batch, &report.columns))?;
-                if !is_new || number < journal.batches().len() {
-                    eprintln!("warning: {} was missing and is written again; pay it only once", path.display());
-                }
-            }
-        }
+        let is_new = publish_sheets(directory, &journal, &report.columns)?;
         let number = journal.batches().len();
         let batch = &journal.batches()[number - 1];
         let build_view = |line| LineView { line, pay: line.compute_payment(), overpaid: line.compute_overpayment() };
+        let deferrals = report.settlement.list_deferred_groups(&report.terms).into_iter().map(|group| {
+            format!(
+                "DEFERRED \"{}\" ({}): its founder can spend its takings, so they are paid once it is closed",
+                group.name, group.group
+            )
+        });
         let view = BatchView {
             id: batch.compute_id(),
             number,
             is_new,
             path: get_batch_path(directory, number, "csv").display().to_string(),
             lines: batch.lines.iter().map(build_view).collect(),
-            notices: report.list_notices(),
+            notices: report.list_notices().into_iter().chain(deferrals).collect(),
         };
         context.output.print_value(&view, view.describe())
     }
 }
 
+/// Returns the path at which the CSV file of batch `number` waits for its JSON file.
+fn get_pending_path(directory: &Path, number: usize) -> PathBuf {
+    directory.join(format!(".{BATCH_PREFIX}{number}.pending"))
+}
+
+/// Writes batch `number`. The rename of its JSON file commits it, and [`publish_sheets`] then needs no free space.
+fn record_batch(directory: &Path, number: usize, file: &BatchFile, columns: &InputColumns) -> Result<()> {
+    let (path, pending_path) = (get_batch_path(directory, number, "json"), get_pending_path(directory, number));
+    let result = write_file(&pending_path, encode_batch(&file.batch, columns))
+        .and_then(|()| write_file(&path, serde_json::to_vec(file)?));
+    if result.is_err() && path.try_exists().is_ok_and(|exists| !exists) {
+        _ = fs::remove_file(pending_path);
+        return result.with_context(|| format!("batch {number} is not recorded"));
+    }
+    result.with_context(|| describe_unpublished_batch(number))
+}
+
+fn describe_unpublished_batch(number: usize) -> String {
+    format!("batch {number} is recorded; repeat the command to get its CSV file")
+}
+
+/// Gives each batch its CSV file, and returns whether that of the last batch has never existed before.
+fn publish_sheets(directory: &Path, journal: &PayoutJournal, columns: &InputColumns) -> Result<bool> {
+    let mut is_new = false;
+    for (batch, number) in journal.batches().iter().zip(1..) {
+        let (path, pending_path) = (get_batch_path(directory, number, "csv"), get_pending_path(directory, number));
+        is_new = pending_path.try_exists()?;
+        if is_new {
+            fs::rename(pending_path, &path).with_context(|| describe_unpublished_batch(number))?;
+            sync_parent_directory(&path)
+                .with_context(|| format!("batch {number} is recorded in {}", path.display()))?;
+            if number < journal.batches().len() {
+                eprintln!("warning: an interrupted command recorded {}; pay it too", path.display());
+            }
+        } else if !path.try_exists()? {
+            write_file(&path, encode_batch(batch, columns))?;
+            eprintln!("warning: {} was missing and is written again; pay it only once", path.display());
+        }
+    }
+    Ok(is_new)
+}
+
 /// A column that may hold a rate under another title is refused, because ignoring it would pay the wrong amount.
 fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate>> {
     let mut rates = BTreeMap::new();
-    for payout in report.settlement.currencies.iter().flat_map(|book| &book.payouts) {
-        for (title, cell) in
-            report.columns.payees.iter_cells(&payout.key).filter(|(title, _)| title.contains("commission"))
-        {
-            let refuse = |cause| {
-                build_error("invalid_csv", format!("column {title:?} of \"{}\" is {cell:?}: {cause}", payout.name))
-            };
+    let vendors = report.terms.vendors.iter().chain(&report.settlement.unlisted_vendors);
+    let stalls = report.terms.registered_groups.iter().map(|group| (PublicKey(group.0), format!("stall {group}")));
+    for (key, label) in vendors.map(|vendor| (vendor.key, format!("\"{}\"", vendor.name))).chain(stalls) {
+        for (title, cell) in report.columns.payees.iter_cells(&key).filter(|(title, _)| title.contains("commission")) {
+            let refuse =
+                |cause| build_error("invalid_csv", format!("column {title:?} of {label} is {cell:?}: {cause}"));
             let letters = title.replace('%', "percent").replace(|character: char| !character.is_alphanumeric(), "");
             ensure!(
                 letters == "commissionpercent",
                 refuse("name it commission_percent if it holds the rate, or else omit that word")
             );
             let rate = cell.parse().map_err(refuse)?;
-            ensure!(*rates.entry(payout.key).or_insert(rate) == rate, refuse("another column has another rate"));
+            ensure!(*rates.entry(key).or_insert(rate) == rate, refuse("another column has another rate"));
         }
     }
     Ok(rates)
@@ -190,7 +233,7 @@ fn encode_batch(batch: &PayoutBatch, columns: &InputColumns) -> Vec<u8> {
         let amounts = [line.compute_payment(), *owed, *commission, *paid_before, line.compute_overpayment()];
         let names = [format_code(&payee.kind), escape_text(name.as_str()), payee.key.to_string()];
         let cells = [format!("batch-{id}")].into_iter().chain(names).chain([payee.currency.code().to_owned()]);
-        (payee.key, cells.chain(amounts.map(|amount| payee.currency.format_amount(amount))).collect())
+        (payee.get_row_key(), cells.chain(amounts.map(|amount| payee.currency.format_amount(amount))).collect())
     });
     let header = ["batch", "kind", "name", "key", "currency", "pay", "owed", "commission", "paid_before", "overpaid"];
     let mut carried = columns.payees.clone();
@@ -204,7 +247,9 @@ impl BatchView<'_> {
     fn describe(&self) -> String {
         let Self { id, number, path, .. } = self;
         if !self.is_new {
-            return format!("Nothing new to pay: batch {number} ({id:.16}), in {path}, had the same inputs.");
+            return format!(
+                "Nothing new to pay: batch {number} ({id:.16}), in {path}, had the same inputs. Pay that file only if you have not."
+            );
         }
         let mut totals = BTreeMap::new();
         self.lines.iter().for_each(|each| *totals.entry(&each.line.payee.currency).or_insert(0) += each.pay);

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use huddle_settlement::list_ticket_uses;
+use huddle_settlement::{Terms, list_ticket_uses};
 use huddle_types::PublicKey;
 
 use super::context::Context;
@@ -26,7 +26,7 @@ pub struct LookupCommand {
 
 impl LookupCommand {
     pub fn run(self, context: &Context) -> Result<()> {
-        let uses = list_ticket_uses(read_all_statements(&self.statements)?, &self.ticket);
+        let uses = list_ticket_uses(read_all_statements(&self.statements, &Terms::default())?, &self.ticket);
         let rows = uses.iter().map(|each| {
             [
                 format_time(each.paid_before_ms),

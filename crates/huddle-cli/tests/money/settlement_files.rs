@@ -47,7 +47,8 @@ async fn receipts_top_ups_and_conflicting_results_are_settled_from_files() {
         operator.run_command(line).await.expect_json(exit_code)["currencies"][0]["totals"]["owed"].take()
     };
     assert_eq!(settle("paid.json", 3).await, 450);
-    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv", 0).await, 2450);
+    // Without --vendors and --challenge the ticket's leftover is provisional.
+    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv", 3).await, 2450);
     assert_eq!(settle("stall.json refunded.json --output result", 3).await, 400);
     let proof_path = format!("result/proofs/conflicting-results-{}.json", stall.ledger.group());
     assert!(operator.run_text(format!("verify {proof_path}")).await.contains("with 0.50 EUR REFUNDED"));

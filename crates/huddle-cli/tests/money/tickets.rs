@@ -185,18 +185,32 @@ async fn settlement_counts_and_names_every_replacement_of_a_ticket() {
         operator.run_text(format!("{reissue_line} {file_name}")).await;
     }
 
-    let settle_line = format!("settle Tacos.json --issuer {} --tickets first.csv --tickets", operator.issuer);
+    assert_eq!(operator.read_csv("first.csv"), operator.read_csv("second.csv"));
+    // Release 0.5 gave each replacement a random key.
+    let issuer = huddle_node::load_key(&operator.get_path("issuer.key")).unwrap();
+    let bearer = huddle_types::BearerTicket::issue(Default::default(), 5000, huddle_types::KeySeed([1; 32]), &issuer);
+    let (key, revocation) =
+        (bearer.ticket.key, huddle_types::TicketRevocation::sign(lost_key.parse().unwrap(), &issuer));
+    let replacement = huddle_types::ReplacementTicket { bearer, revocation };
+    operator.write_file("second.csv", format!("ticket_key,ticket\n{key},{replacement}\n"));
+    operator.write_file("stalls.csv", format!("group\n{}\n", stall.group_id));
+
+    let settle_line =
+        format!("settle Tacos.json --issuer {} --stalls stalls.csv --tickets first.csv --tickets", operator.issuer);
     for (file_name, exit_code, expected_amounts) in
-        [("first.csv", 0, [5000, 5000, 0]), ("second.csv", 3, [10_000, 10_000, 5000])]
+        [("first.csv", 0, [5000, 5000, 0, 0]), ("second.csv", 3, [10_000, 5000, 5000, 5000])]
     {
         let report = operator.run_command(format!("{settle_line} {file_name} --json")).await.expect_json(exit_code);
         let totals = &report["currencies"][0]["totals"]["tickets"];
-        assert_eq!(["reissued", "leftover", "overdraft"].map(|name| totals[name].as_u64().unwrap()), expected_amounts);
+        assert_eq!(
+            ["reissued", "leftover", "reserved", "overdraft"].map(|name| totals[name].as_u64().unwrap()),
+            expected_amounts
+        );
         assert_eq!(report["repeated_replacements"][lost_key].is_array(), exit_code == 3);
     }
     let text = operator.run_command(format!("{settle_line} second.csv")).await.stdout;
     for file_name in ["first.csv", "second.csv"] {
-        assert!(text.contains(&operator.read_csv(file_name)[1]["ticket_key"]), "{text}");
+        assert!(text.contains(&operator.read_csv(file_name).last().unwrap()["ticket_key"]), "{text}");
     }
 }
 

@@ -41,5 +41,6 @@ test("two members of the demo run a stall, and settle prints the vendor's payout
   await submitForm(ann);
   await clickButton(ann, "Closing statement");
   const path = await downloadFile(ann, "Save the statement");
-  assert.match(await runCommand("settle", path, "--issuer", issuer), /Tacos.*12\.50/);
+  // The ticket's leftover is provisional without --vendors and --challenge.
+  await assert.rejects(runCommand("settle", path, "--issuer", issuer), { code: 3, stdout: /Tacos.*12\.50/ });
 });

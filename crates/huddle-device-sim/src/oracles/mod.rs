@@ -5,6 +5,7 @@ pub mod convergence;
 pub mod debts;
 mod executions;
 mod failover;
+mod final_payout;
 pub mod finality;
 pub mod last_copy;
 pub mod late_sales;

@@ -15,7 +15,7 @@ use huddle_types::{PublicKey, SaleResult};
 use rand::RngExt;
 
 use super::tickets::{sum_issued_value, sum_sales, sum_top_up_balances, sum_top_ups};
-use super::{accusations, payouts};
+use super::{accusations, final_payout, payouts};
 use crate::actions::stalls::export_statement;
 use crate::history::{History, Submission};
 use crate::world::{GroupIndex, UserId, World};
@@ -82,7 +82,8 @@ pub fn check_settlements(world: &mut World) {
     let collections = Vec::from_iter(users.clone().map(|user| collect_files(world, user)));
     let mut saved = Collection::default();
     world.history.saved_statements.clone().iter().for_each(|file| saved.add_file(world, file));
-    let files = collections.iter().chain([&saved]).flat_map(|collection| collection.statements.clone()).collect();
+    let files: Vec<_> =
+        collections.iter().chain([&saved]).flat_map(|collection| collection.statements.clone()).collect();
     let selections = [
         Vec::from_iter(users.clone()),
         Vec::from_iter(users.clone().filter(|&user| world.users[user].vendor.is_some())),
@@ -94,7 +95,8 @@ pub fn check_settlements(world: &mut World) {
         world.trace(format_args!("settling the files of users {users:?}"));
         check_collection(world, collection);
     }
-    payouts::check_batches(world, files);
+    payouts::check_batches(world, files.clone());
+    final_payout::check_final_batch(world, files);
 }
 
 pub fn build_terms(world: &World) -> Terms {

@@ -81,7 +81,10 @@ fn customer_file_is_paid_and_its_vendor_is_reported_as_missing() {
                 (list_payouts(&settlement), &settlement.missing_vendors),
                 (vec![("Tacos", 5, 0)], &terms.vendors)
             );
-            assert_eq!(compute_leftover(&[&file], &terms), Err(MissingEvidence::Vendor(terms.vendors[0].name.clone())));
+            assert_eq!(
+                compute_leftover(&[&file], &terms),
+                Err(MissingEvidence::Vendor(terms.vendors[0].name.clone(), terms.vendors[0].key))
+            );
             for exporter in [FOUNDER, staff] {
                 let files = [&file, &export_statement(&mut stall, exporter)];
                 assert_eq!(compute_leftover(&files, &terms), Ok((10, vec![])));
@@ -197,7 +200,7 @@ fn old_ticket_evidence_of_staff_counts_as_the_vendors_only_if_it_is_closed() {
     let open_evidence = export_evidence(&stall);
     export_early_files(&mut stall);
     close_group(&mut stall, staff);
-    let missing_vendor = MissingEvidence::Vendor(terms.vendors[0].name.clone());
+    let missing_vendor = MissingEvidence::Vendor(terms.vendors[0].name.clone(), terms.vendors[0].key);
     for (proof, expected) in [(open_evidence, Err(missing_vendor)), (export_evidence(&stall), Ok((10, vec![])))] {
         let Proof::Statement(file) = proof else { panic!("expected a statement, got {proof}") };
         assert_eq!(compute_leftover(&[&file], &terms), expected);

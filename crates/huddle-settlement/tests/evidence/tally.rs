@@ -175,7 +175,7 @@ fn sum_hidden_refunds(head: &File, copies: &[&File]) -> Amount {
 /// Checks the settlement of `files`, which are in the order of their export.
 fn check_subset(files: &[&File], lost_index: u64) {
     let (mut expected_payout, mut expected_drawn) = (0, BTreeMap::new());
-    let (mut is_lost_ticket_shown, mut expected_reserved) = (true, BTreeMap::new());
+    let (mut hidden_indices, mut expected_reserved) = (Vec::<u64>::new(), BTreeMap::new());
     for copies in files.chunk_by(|left, right| left.statement.group() == right.statement.group()) {
         let (mut proven_total, heads) = (0, list_conflicting_heads(copies));
         for index in 0..TICKET_COUNT {
@@ -194,8 +194,8 @@ fn check_subset(files: &[&File], lost_index: u64) {
         } else {
             proven_total - hidden_refunds.sum::<Amount>()
         };
-        let mut last_files = (0..3).filter_map(|branch| copies.iter().rfind(|file| file.branch == branch));
-        is_lost_ticket_shown &= last_files.all(|file| !file.hidden_customers.contains_key(&lost_index));
+        let last_files = (0..3).filter_map(|branch| copies.iter().rfind(|file| file.branch == branch));
+        hidden_indices.extend(last_files.flat_map(|file| file.hidden_customers.keys()));
     }
     let statements = Vec::from_iter(files.iter().map(|file| file.statement.clone()));
     let settlement = settle_checked(&statements);
@@ -204,14 +204,25 @@ fn check_subset(files: &[&File], lost_index: u64) {
         let key = issue_ticket(index, TICKET_VALUE).ticket.key;
         let ticket = settlement.currencies[0].tickets.iter().find(|each| each.key == key);
         assert_eq!(ticket.map_or(0, |each| each.amounts.drawn), expected.into(), "ticket {index}");
-        assert_eq!(ticket.map_or(0, |each| each.amounts.reserved), expected_reserved[&index].into(), "ticket {index}");
+        let Some(ticket) = ticket else {
+            assert_eq!(expected_reserved[&index], 0, "ticket {index}");
+            continue;
+        };
+        let reserved = if matches!(ticket.hold, Some(huddle_settlement::TicketHold::MissingAccount(_))) {
+            assert!(hidden_indices.contains(&index), "ticket {index}");
+            TICKET_VALUE - expected
+        } else {
+            assert_eq!(expected, sum_spending(files, index), "ticket {index}");
+            expected_reserved[&index]
+        };
+        assert_eq!(ticket.amounts.reserved, reserved.into(), "ticket {index}");
     }
     match compute_remainder(statements, crate::create_terms(), &issue_ticket(lost_index, TICKET_VALUE).ticket) {
         Ok(remainder) => {
             assert_eq!(remainder.reserved, expected_reserved[&lost_index]);
             assert_eq!(remainder.leftover, TICKET_VALUE - sum_spending(files, lost_index) - remainder.reserved);
         }
-        Err(missing) => assert!(!is_lost_ticket_shown, "{missing}"),
+        Err(missing) => assert!(hidden_indices.contains(&lost_index), "{missing}"),
     }
 }
 

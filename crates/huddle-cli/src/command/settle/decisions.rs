@@ -1,9 +1,11 @@
-//! The file in which the operator's commands record the blocked tickets and the lost stalls and devices.
+//! The file in which the operator's commands record the blocked and sold tickets, and the lost stalls, devices and vendors.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use huddle_settlement::{Terms, Vendor};
 use huddle_types::{GroupId, PublicKey};
 
 use crate::command::files::{is_header_only, lock_parent_directory, read_sheet, write_file};
@@ -16,6 +18,9 @@ const BLOCKED_TICKET: &str = "blocked_ticket";
 const BULK_BLOCK: &str = "bulk_blocked_ticket";
 const LOST_STALL: &str = "lost_stall";
 const LOST_DEVICE: &str = "lost_device";
+const LOST_VENDOR: &str = "lost_vendor";
+const SOLD_TICKET: &str = "sold_ticket";
+const KINDS: [&str; 6] = [BLOCKED_TICKET, BULK_BLOCK, SOLD_TICKET, LOST_STALL, LOST_DEVICE, LOST_VENDOR];
 
 #[derive(Default)]
 pub struct Decisions {
@@ -24,12 +29,14 @@ pub struct Decisions {
     pub bulk_blocks: Vec<PublicKey>,
     pub lost_stalls: BTreeSet<GroupId>,
     pub lost_devices: BTreeSet<PublicKey>,
+    pub lost_vendors: BTreeSet<PublicKey>,
+    pub sold_tickets: BTreeSet<PublicKey>,
 }
 
 #[derive(clap::Args)]
 pub struct DecisionsOption {
-    /// The CSV file that records blocked tickets and lost stalls and devices [default: huddle-decisions.csv beside --key, or for
-    /// `huddle settle` beside the first --tickets]
+    /// The CSV file that records your decisions on tickets, stalls, devices and vendors [default: huddle-decisions.csv beside
+    /// --key, or for `huddle settle` and `huddle payout` beside --tickets, --vendors and --stalls]
     #[arg(long = "decisions", env = "HUDDLE_DECISIONS_FILE", value_name = "FILE")]
     decisions_file: Option<PathBuf>,
 }
@@ -38,6 +45,13 @@ impl DecisionsOption {
     /// Returns the file of `--decisions`, or else the default one in the directory of `sibling_path`.
     pub fn select_file(&self, sibling_path: &Path) -> DecisionFile {
         DecisionFile(self.decisions_file.clone().unwrap_or_else(|| sibling_path.with_file_name(DEFAULT_FILE_NAME)))
+    }
+
+    /// Returns the file of `--decisions`, or else the default one beside each of `sibling_paths`.
+    pub fn list_files<'a>(&'a self, sibling_paths: impl Iterator<Item = &'a Path>) -> Vec<DecisionFile> {
+        let mut files = Vec::from_iter(sibling_paths.chain(self.get_path()).map(|path| self.select_file(path)));
+        files.dedup_by(|left, right| left.0 == right.0);
+        files
     }
 
     /// Returns the path of `--decisions`.
@@ -60,8 +74,10 @@ impl DecisionFile {
         }
         read_sheet(&self.0, "decision", |sheet| {
             let parse_kind = |text: &str| {
-                let kind = [BLOCKED_TICKET, BULK_BLOCK, LOST_STALL, LOST_DEVICE].into_iter().find(|&kind| kind == text);
-                kind.ok_or_else(|| format!("expected {BLOCKED_TICKET}, {BULK_BLOCK}, {LOST_STALL} or {LOST_DEVICE}"))
+                KINDS
+                    .into_iter()
+                    .find(|&kind| kind == text)
+                    .ok_or_else(|| format!("expected one of {}", KINDS.join(", ")))
             };
             let (kinds, ids) =
                 (sheet.parse_column("decision", parse_kind)?, sheet.parse_column("id", parse_id::<GroupId>)?);
@@ -71,6 +87,8 @@ impl DecisionFile {
                 decisions.bulk_blocks.extend((kind == BULK_BLOCK).then_some(PublicKey(id.0)));
                 decisions.lost_stalls.extend((kind == LOST_STALL).then_some(id));
                 decisions.lost_devices.extend((kind == LOST_DEVICE).then_some(PublicKey(id.0)));
+                decisions.lost_vendors.extend((kind == LOST_VENDOR).then_some(PublicKey(id.0)));
+                decisions.sold_tickets.extend((kind == SOLD_TICKET).then_some(PublicKey(id.0)));
             }
             Ok(decisions)
         })
@@ -95,6 +113,8 @@ impl DecisionFile {
         decisions.blocked_tickets.extend(added.blocked_tickets);
         decisions.lost_stalls.extend(added.lost_stalls);
         decisions.lost_devices.extend(added.lost_devices);
+        decisions.lost_vendors.extend(added.lost_vendors);
+        decisions.sold_tickets.extend(added.sold_tickets);
         if decisions.iter_rows().count() > recorded_count {
             let rows = decisions.iter_rows().map(|(decision, id)| [decision.to_owned(), hex::encode(id)]);
             write_file(&self.0, encode_sheet(&HEADER, rows))?;
@@ -104,10 +124,33 @@ impl DecisionFile {
 }
 
 impl Decisions {
+    /// Adds the decisions of `files` and of `options` to `terms`.
+    pub fn apply_files(files: &[DecisionFile], options: &LossOptions, terms: &mut Terms) -> Result<()> {
+        for file in files {
+            let decisions = file.read_decisions()?;
+            terms.blocked_tickets.extend(decisions.blocked_tickets.into_iter().chain(decisions.bulk_blocks));
+            terms.sold_tickets.extend(decisions.sold_tickets);
+            terms.lost_groups.extend(decisions.lost_stalls);
+            terms.lost_devices.extend(decisions.lost_devices);
+            terms.lost_vendors.extend(decisions.lost_vendors);
+        }
+        terms.newly_lost_groups.extend(&options.lost_stalls);
+        terms.lost_groups.extend(&options.lost_stalls);
+        terms.lost_devices.extend(&options.lost_devices);
+        terms.lost_vendors.extend(&options.lost_vendors);
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter_rows().next().is_none()
+    }
+
     fn iter_rows(&self) -> impl Iterator<Item = (&str, [u8; 32])> {
         (self.blocked_tickets.iter().map(|key| (BLOCKED_TICKET, key.0)))
             .chain(self.lost_stalls.iter().map(|id| (LOST_STALL, id.0)))
             .chain(self.lost_devices.iter().map(|key| (LOST_DEVICE, key.0)))
+            .chain(self.lost_vendors.iter().map(|key| (LOST_VENDOR, key.0)))
+            .chain(self.sold_tickets.iter().map(|key| (SOLD_TICKET, key.0)))
             .chain(self.bulk_blocks.iter().map(|key| (BULK_BLOCK, key.0)))
     }
 }
@@ -122,27 +165,32 @@ pub struct LossOptions {
     /// their tickets. The decision is recorded for later commands; may be repeated
     #[arg(long = "lost-device", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
     pub lost_devices: Vec<PublicKey>,
+    /// A vendor that has no statement to hand in, because it never opened or has lost its devices: sales that no file shows stay
+    /// on their tickets. The decision is recorded for later commands; may be repeated
+    #[arg(long = "lost-vendor", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
+    pub lost_vendors: Vec<PublicKey>,
+}
+
+/// Returns the `declared` ids that are among `applied`, and warns that `option` is ignored for each other one, because of `cause`.
+fn select_ids<T: Copy + Ord + Display>(declared: &[T], applied: &[T], option: &str, cause: &str) -> BTreeSet<T> {
+    let (selected, ignored): (BTreeSet<T>, _) = declared.iter().partition(|id| applied.contains(id));
+    ignored.iter().for_each(|id| eprintln!("warning: {option} {id} is ignored, because {cause}"));
+    selected
 }
 
 impl LossOptions {
     pub fn is_empty(&self) -> bool {
-        self.lost_stalls.is_empty() && self.lost_devices.is_empty()
+        self.lost_stalls.is_empty() && self.lost_devices.is_empty() && self.lost_vendors.is_empty()
     }
 
-    /// Records the stalls among `applied_stalls` and the devices among `applied_devices`, and warns of the others.
-    pub fn record_losses(&self, applied_stalls: &[GroupId], applied_devices: &[PublicKey], file: &DecisionFile) {
-        let (lost_stalls, unknown): (BTreeSet<_>, _) =
-            self.lost_stalls.iter().partition(|id| applied_stalls.contains(id));
-        for id in unknown {
-            eprintln!("warning: --lost-stall {id} is ignored, because no statement and no --stalls file names it");
-        }
-        let (lost_devices, unknown): (BTreeSet<_>, _) =
-            self.lost_devices.iter().partition(|key| applied_devices.contains(key));
-        for key in unknown {
-            eprintln!("warning: --lost-device {key} is ignored, because no statement names it as staff");
-        }
-        if !lost_stalls.is_empty() || !lost_devices.is_empty() {
-            file.record_decisions(Decisions { lost_stalls, lost_devices, ..Decisions::default() });
+    /// Returns those of these decisions that a settlement has applied, and warns of the others.
+    pub fn select_applied(&self, stalls: &[GroupId], devices: &[PublicKey], vendors: &[Vendor]) -> Decisions {
+        let vendor_keys = Vec::from_iter(vendors.iter().map(|vendor| vendor.key));
+        Decisions {
+            lost_stalls: select_ids(&self.lost_stalls, stalls, "--lost-stall", "no other input names it"),
+            lost_devices: select_ids(&self.lost_devices, devices, "--lost-device", "no statement names it as staff"),
+            lost_vendors: select_ids(&self.lost_vendors, &vendor_keys, "--lost-vendor", "it is no missing vendor"),
+            ..Decisions::default()
         }
     }
 }

@@ -1,22 +1,22 @@
 //! The operator's files, from which `settle` and `payout` compute a settlement.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use huddle_ledger::VerifiedStatement;
-use huddle_settlement::{Terms, Vendor, read_statements, settle};
-use huddle_types::{AccountId, Challenge, DirectVerifier, GroupId, ListedTicket, ListedVendor, PublicKey, TopUp};
+use huddle_settlement::{Settlement, Terms, Vendor, read_statements, settle};
+use huddle_types::{AccountId, Challenge, GroupId, ListedTicket, PublicKey};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::columns::InputColumns;
-use super::decisions::{DecisionFile, DecisionsOption, LossOptions};
+use super::columns::{CarriedColumns, InputColumns};
+use super::decisions::{DecisionFile, Decisions, DecisionsOption, LossOptions};
+use super::lists::{PayeeLists, parse_sold_tickets};
 use super::{RefusedFile, Report};
-use crate::command::files::{EncodingOption, read_sheet};
-use crate::command::gate::{check_not_batch, is_empty_journal};
-use crate::command::issuer::parse_id;
+use crate::command::files::EncodingOption;
+use crate::command::gate::is_empty_journal;
+use crate::command::lost_ticket::parse_ticket_key;
 use crate::command::output::build_error;
-use crate::spreadsheet::Sheet;
 
 #[derive(clap::Args)]
 pub struct SettlementInputs {
@@ -43,8 +43,12 @@ pub struct SettlementInputs {
     top_ups: Vec<PathBuf>,
     /// The text from `huddle issuer challenge`, created after the event. Each of a vendor's devices needs a statement
     /// that signs it; until then the leftovers are provisional, and the exit status is 3
-    #[arg(long, value_name = "TEXT", requires = "vendors")]
+    #[arg(long, value_name = "TEXT", requires = "issuer")]
     challenge: Option<Challenge>,
+    /// A ticket that you sold and that no --tickets file lists, so that its leftover is paid. The decision is recorded for
+    /// later commands; may be repeated
+    #[arg(long = "sold-ticket", value_name = "KEY", value_parser = parse_ticket_key, requires = "tickets")]
+    sold_tickets: Vec<PublicKey>,
     #[command(flatten)]
     lost: LossOptions,
     #[command(flatten)]
@@ -54,86 +58,68 @@ pub struct SettlementInputs {
 }
 
 impl SettlementInputs {
-    /// Verifies the statements, settles them and records the lost stalls and devices.
-    pub fn compute_report(&self) -> Result<Report> {
+    /// Verifies the statements, settles them and records the decisions. `paid_groups` is [`Terms::paid_groups`].
+    pub fn compute_report(&self, paid_groups: BTreeSet<GroupId>) -> Result<Report> {
         let mut columns = InputColumns::default();
-        let (terms, (paths, unreadable)) = (self.read_terms(&mut columns)?, find_statement_files(&self.statements)?);
+        let terms = Terms { paid_groups, ..self.read_terms(&mut columns)? };
+        let (paths, unreadable) = find_statement_files(&self.statements)?;
         let style = ProgressStyle::with_template("Verifying {wide_bar} {pos}/{len} statements, {eta} left")?;
         let progress_bar = ProgressBar::new(paths.len() as u64).with_style(style);
         let (statements, refused) = read_statements(&paths, || progress_bar.inc(1));
+        let may_hide_sales = unreadable.iter().chain(&refused).any(|file| !is_file_of_lost_stall(&file.path, &terms));
         let refused_files = Vec::from_iter(
             (unreadable.into_iter().chain(refused))
                 .map(|file| RefusedFile { path: file.path.display().to_string(), reason: file.error.to_string() }),
         );
         let mut settlement = settle(statements, &terms);
-        settlement.are_leftovers_final &= refused_files.is_empty();
-        for group in &settlement.groups {
-            if let Some(founder) = group.find_account(AccountId(0)) {
-                columns.payees.copy_row(&PublicKey(group.group.0), group.vendor.unwrap_or(founder.key));
-            }
-        }
-        if let Some(file) = self.select_decision_file() {
-            self.lost.record_losses(&settlement.lost_stalls, &settlement.lost_devices, &file);
-        }
+        settlement.are_leftovers_final &= !may_hide_sales;
+        copy_stall_rows(&mut columns.payees, &settlement, &terms)?;
         progress_bar.finish_and_clear();
+        self.record_decisions(&settlement);
         Ok(Report { settlement, refused_files, terms, columns })
     }
 
-    fn select_decision_file(&self) -> Option<DecisionFile> {
-        let sibling_path = self.decisions.get_path().or(self.tickets.first().map(PathBuf::as_path))?;
-        Some(self.decisions.select_file(sibling_path))
+    /// Returns the files whose decisions apply. New ones go to the first.
+    fn list_decision_files(&self) -> Vec<DecisionFile> {
+        let lists = [self.tickets.first(), self.vendors.first(), self.stalls.as_ref()];
+        self.decisions.list_files(lists.into_iter().flatten().map(PathBuf::as_path))
+    }
+
+    fn record_decisions(&self, settlement: &Settlement) {
+        let mut decisions =
+            self.lost.select_applied(&settlement.lost_stalls, &settlement.lost_devices, &settlement.lost_vendors);
+        for key in &self.sold_tickets {
+            if settlement.currencies.iter().flat_map(|book| &book.tickets).any(|ticket| ticket.key == *key) {
+                decisions.sold_tickets.insert(*key);
+            } else {
+                eprintln!(
+                    "warning: --sold-ticket {key} is ignored, because no statement shows its value; list its text in --tickets"
+                );
+            }
+        }
+        match self.list_decision_files().first() {
+            _ if decisions.is_empty() => {}
+            Some(file) => _ = file.record_decisions(decisions),
+            None => eprintln!("warning: the decision is not recorded; pass --decisions FILE"),
+        }
     }
 
     fn read_terms(&self, columns: &mut InputColumns) -> Result<Terms> {
-        if let Some(path) = self.decisions.get_path().filter(|_| self.lost.is_empty()) {
+        if let Some(path) = self.decisions.get_path().filter(|_| self.lost.is_empty() && self.sold_tickets.is_empty()) {
             path.metadata().with_context(|| format!("cannot read --decisions {}", path.display()))?;
         }
-        let decisions = self.select_decision_file().map(|file| file.read_decisions()).transpose()?.unwrap_or_default();
-        let mut terms = Terms {
-            issuer: self.issuer,
-            lost_groups: decisions.lost_stalls.into_iter().chain(self.lost.lost_stalls.iter().copied()).collect(),
-            lost_devices: decisions.lost_devices.into_iter().chain(self.lost.lost_devices.iter().copied()).collect(),
-            blocked_tickets: decisions.blocked_tickets.into_iter().chain(decisions.bulk_blocks).collect(),
-            challenge: self.challenge,
-            ..Terms::default()
-        };
-        if let Some(path) = &self.stalls {
-            terms.registered_groups = self.encoding.read_sheet(path, "group", &[], |sheet| {
-                let ids = sheet.parse_column("group", parse_id::<GroupId>)?;
-                columns.payees.add_sheet(&sheet, &Vec::from_iter(ids.iter().map(|id| PublicKey(id.0))), &["name"])?;
-                Ok(ids.into_iter().collect())
-            })?;
-        }
-        for path in &self.vendors {
-            terms.vendors.extend(self.encoding.read_sheet(path, "vendor", &[], |sheet| {
-                let vendors = parse_vendors(&sheet, self.issuer)?;
-                columns.payees.add_sheet(&sheet, &Vec::from_iter(vendors.iter().map(|each| each.key)), &["name"])?;
-                Ok(vendors)
-            })?);
-        }
-        let parse_top_up = |text: &str| {
-            let top_up: TopUp = text.parse()?;
-            let is_signed_by = |issuer| {
-                top_up.deposit.signed_total.verify(&top_up.group, &top_up.deposit.payee, &issuer, &DirectVerifier)
-            };
-            ensure!(self.issuer.is_some_and(is_signed_by), "it is not signed by --issuer");
-            Ok(top_up)
-        };
-        for path in &self.top_ups {
-            terms
-                .issued_top_ups
-                .extend(read_sheet(path, "top_up", |sheet| sheet.parse_column("top_up", parse_top_up))?);
-        }
-        let parse_ticket = |text: &str| {
-            let listed = ListedTicket::parse_any_form(text)?;
-            let issuer = listed.ticket.issuer;
-            ensure!(Some(issuer) == self.issuer, "its issuer {issuer} differs from --issuer");
-            Ok(listed)
-        };
+        let lists = PayeeLists { vendors: &self.vendors, stalls: self.stalls.as_ref(), top_ups: &self.top_ups };
+        let mut terms = lists.read_terms(self.issuer, &self.encoding, &mut columns.payees)?;
+        terms.challenge = self.challenge;
+        terms.sold_tickets.extend(&self.sold_tickets);
+        Decisions::apply_files(&self.list_decision_files(), &self.lost, &mut terms)?;
         for path in self.tickets.iter().filter(|path| !is_empty_journal(path)) {
             let tickets = self.encoding.read_sheet(path, "ticket", &[], |sheet| {
-                check_not_batch(&sheet)?;
-                let tickets = sheet.parse_column("ticket", parse_ticket)?;
+                let tickets = parse_sold_tickets(&sheet)?;
+                for (row, issuer) in sheet.rows.iter().zip(tickets.iter().map(|listed| listed.ticket.issuer)) {
+                    let describe = || format!("column \"ticket\": its issuer {issuer} differs from --issuer");
+                    ensure!(Some(issuer) == self.issuer, row.build_error(describe()));
+                }
                 columns.tickets.add_sheet(&sheet, &Vec::from_iter(tickets.iter().map(|each| each.ticket.key)), &[])?;
                 Ok(tickets)
             })?;
@@ -150,30 +136,49 @@ impl SettlementInputs {
     }
 }
 
-fn parse_vendors(sheet: &Sheet, issuer: Option<PublicKey>) -> Result<Vec<Vendor>> {
-    sheet.parse_column("vendor", |text| {
-        let listed = ListedVendor::parse_any_form(text)?;
-        ensure!(Some(listed.issuer) == issuer, "it is from another issuer, {}", listed.issuer);
-        Ok(Vendor { key: listed.key, name: listed.name })
-    })
-}
-
 /// Reads the column "vendor" of the CSV files at `paths`, whose identities must be from `issuer`.
 pub fn read_vendors(paths: &[PathBuf], issuer: Option<PublicKey>) -> Result<Vec<Vendor>> {
-    let sheets = paths.iter().map(|path| read_sheet(path, "vendor", |sheet| parse_vendors(&sheet, issuer)));
-    Ok(sheets.collect::<Result<Vec<_>>>()?.concat())
+    let lists = PayeeLists { vendors: paths, stalls: None, top_ups: &[] };
+    Ok(lists.read_terms(issuer, &EncodingOption::default(), &mut CarriedColumns::default())?.vendors)
 }
 
-/// Reads the column "group" of the CSV file at `path`.
-pub fn read_stall_ids(path: &Path) -> Result<BTreeSet<GroupId>> {
-    Ok(read_sheet(path, "group", |sheet| sheet.parse_column("group", parse_id))?.into_iter().collect())
+/// Gives each founder or vendor the `--stalls` row of its stalls, if they all have the same cells. A founder is paid for each
+/// stall separately, and a vendor is not.
+fn copy_stall_rows(columns: &mut CarriedColumns, settlement: &Settlement, terms: &Terms) -> Result<()> {
+    let mut stalls_by_payee: BTreeMap<(PublicKey, bool), Vec<PublicKey>> = BTreeMap::new();
+    for group in settlement.groups.iter().filter(|group| terms.registered_groups.contains(&group.group)) {
+        if let Some(key) = group.vendor.or(group.find_account(AccountId(0)).map(|founder| founder.key)) {
+            stalls_by_payee.entry((key, group.vendor.is_some())).or_default().push(PublicKey(group.group.0));
+        }
+    }
+    for ((key, is_vendor), ids) in stalls_by_payee {
+        match ids.iter().find(|id| !columns.iter_cells(id).eq(columns.iter_cells(&ids[0]))) {
+            None => columns.copy_row(&ids[0], key),
+            Some(other) if is_vendor && columns.iter_cells(&key).next().is_none() => {
+                let message = format!(
+                    "the --stalls rows {} and {other} differ, and one vendor is paid for both; move their columns to --vendors",
+                    ids[0]
+                );
+                return Err(build_error("invalid_csv", message));
+            }
+            Some(_) => {}
+        }
+    }
+    Ok(())
 }
 
-/// Verifies the files at or below `roots`, and fails if it refuses any.
-pub fn read_all_statements(roots: &[PathBuf]) -> Result<Vec<VerifiedStatement>> {
+/// Returns whether `path` has the name that `huddle collect` gives to a statement of one of [`Terms::lost_groups`]. That decision
+/// covers the sales of a damaged file too.
+fn is_file_of_lost_stall(path: &Path, terms: &Terms) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    terms.lost_groups.iter().any(|group| name.starts_with(&format!("{group:.16}")))
+}
+
+/// Verifies the files at or below `roots`, and fails if it refuses any other than that of a lost stall of `terms`.
+pub fn read_all_statements(roots: &[PathBuf], terms: &Terms) -> Result<Vec<VerifiedStatement>> {
     let (paths, unreadable) = find_statement_files(roots)?;
     let (statements, refused) = read_statements(&paths, || {});
-    match unreadable.first().or(refused.first()) {
+    match unreadable.iter().chain(&refused).find(|file| !is_file_of_lost_stall(&file.path, terms)) {
         Some(file) => Err(build_error("invalid_proof", format!("{}: {}", file.path.display(), file.error))),
         None => Ok(statements),
     }

@@ -3,22 +3,25 @@
 pub mod columns;
 pub mod decisions;
 pub mod inputs;
+pub mod lists;
 mod sheets;
 pub mod staleness;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use huddle_ledger::Proof;
 use huddle_settlement::{
-    GroupSettlement, IncompleteReason, IssuerSettlement, Settlement, Terms, TicketHold, WithholdingReason,
+    GroupSettlement, IncompleteReason, IssuerSettlement, ReservedTopUp, Settlement, Terms, TicketHold,
+    WithholdingReason,
 };
 use serde::Serialize;
 
 use self::columns::InputColumns;
 use self::inputs::SettlementInputs;
-use self::staleness::{describe_lost_device, describe_lost_stall, describe_stale_source};
+use self::staleness::{describe_lost_device, describe_lost_stall, describe_lost_vendor, describe_stale_source};
 use super::context::Context;
 use super::files::{check_absent, sync_parent_directory, write_file};
 use super::format::{format_account, format_table};
@@ -29,7 +32,8 @@ use super::verify::write_proof;
 
 const PROOF_DIRECTORY_NAME: &str = "proofs";
 const PROVISIONAL_NOTICE: &str = "The leftovers are PROVISIONAL: do not return them yet, because a stall that no file names may \
-    have drawn them. They are final once the exit status is 0 with --vendors and --challenge, or with --stalls if there is no vendor.";
+    have drawn them. They are final with --vendors and --challenge, or with --stalls if there is no vendor, once nothing is MISSING, \
+    STALE, NOT CLOSED, REFUSED or without a statement.";
 /// Longer lists are only in `payments.csv` and `payouts.csv`.
 pub const MAX_PRINTED_PAYMENTS: usize = 80;
 
@@ -39,7 +43,7 @@ pub const MAX_PRINTED_PAYMENTS: usize = 80;
     huddle settle statements/ --issuer KEY --vendors vendors.csv --tickets tickets.csv \
     --challenge huddle-challenge:... --output settlement\n\n\
     The exit status is 3 if a file was refused, a stall is withheld or not closed, a vendor is missing or stale, \
-    a ticket is unlisted, blocked for an unknown cause or reissued twice, or leftovers are provisional with --vendors; \
+    a ticket is unlisted, blocked for an unknown cause or reissued twice, or leftovers are provisional; \
     everything else is still settled.")]
 pub struct SettleCommand {
     #[command(flatten)]
@@ -69,12 +73,12 @@ struct RefusedFile {
 impl SettleCommand {
     pub fn run(self, context: &Context) -> Result<()> {
         self.output_directory.as_deref().map_or(Ok(()), check_absent)?;
-        let report = self.inputs.compute_report()?;
+        let report = self.inputs.compute_report(BTreeSet::new())?;
         if let Some(directory) = &self.output_directory {
             report.write_directory(directory).with_context(|| format!("cannot write {}", directory.display()))?;
         }
         context.output.print_value(&report, report.describe())?;
-        let may_omit_stall = !report.terms.vendors.is_empty() && report.settlement.has_provisional_leftovers();
+        let may_omit_stall = report.settlement.has_provisional_leftovers();
         let is_complete = report.refused_files.is_empty() && report.settlement.is_complete() && !may_omit_stall;
         if is_complete { Ok(()) } else { Err(Unsuccessful::Rejected.into()) }
     }
@@ -145,9 +149,13 @@ impl Report {
         sections.join("\n\n")
     }
 
+    /// Returns a line for each refused file.
+    pub fn iter_refusals(&self) -> impl Iterator<Item = String> {
+        self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason))
+    }
+
     /// Returns a line for each refused file, each other cause of an incomplete settlement, and each applied decision.
     pub fn list_notices(&self) -> Vec<String> {
-        let refusals = self.refused_files.iter().map(|file| format!("REFUSED {:?}: {}", file.path, file.reason));
         let reasons = self.settlement.list_incomplete_reasons().into_iter().map(|reason| match reason {
             IncompleteReason::Stale(source) => describe_stale_source(source),
             _ => reason.to_string(),
@@ -159,8 +167,24 @@ impl Report {
             .filter_map(|book| book.sum_held_tickets(|hold| hold == TicketHold::Blocked));
         let notices = (blocked.map(|tickets| format!("BLOCKED by your decision, with no replacement: {tickets}")))
             .chain(self.settlement.lost_stalls.iter().map(describe_lost_stall))
-            .chain(self.settlement.lost_devices.iter().map(describe_lost_device));
-        refusals.chain(reasons).chain(notices).collect()
+            .chain(self.settlement.lost_devices.iter().map(describe_lost_device))
+            .chain(self.settlement.lost_vendors.iter().map(describe_lost_vendor));
+        let top_ups = self.settlement.currencies.iter().flat_map(|book| {
+            book.reserved_top_ups.iter().map(|ReservedTopUp { group, payee, amount }| {
+                format!(
+                    "RESERVED: {} of a top-up of {payee}, until group {group} is settled",
+                    book.currency.format_money(*amount)
+                )
+            })
+        });
+        let vendors =
+            (self.settlement.unlisted_vendors.iter().filter(|_| !self.terms.vendors.is_empty())).map(|vendor| {
+                format!(
+                    "NOT LISTED \"{}\" ({}): you issued this vendor, so it is paid; add it to a --vendors file",
+                    vendor.name, vendor.key
+                )
+            });
+        self.iter_refusals().chain(reasons).chain(top_ups).chain(vendors).chain(notices).collect()
     }
 }
 
@@ -172,7 +196,7 @@ fn describe_totals(settlement: &IssuerSettlement, are_leftovers_final: bool) -> 
         ("Owed to vendors and members", totals.owed),
         ("Disputed: drawn twice or of an unknown payee, and not paid", totals.disputed),
         ("Value of tickets", tickets.value),
-        ("Reserved: unsettled draws, unlisted or blocked tickets", tickets.reserved),
+        ("Reserved: unsettled draws, and tickets with a hold", tickets.reserved),
         ("Reissued as replacement tickets", tickets.reissued),
         (
             if are_leftovers_final { "Leftover on tickets" } else { "Leftover on tickets, provisional" },

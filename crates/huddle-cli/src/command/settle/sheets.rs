@@ -1,7 +1,7 @@
 //! A settlement's CSV files. Amounts are in major units.
 
 use huddle_settlement::{AccountSettlement, GroupSettlement, TicketHold};
-use huddle_types::{Amount, Currency, Name};
+use huddle_types::{AccountId, Amount, Currency, Name};
 
 use super::{PROOF_DIRECTORY_NAME, Report};
 use crate::command::ticket::get_proof_file_name;
@@ -62,6 +62,8 @@ fn encode_tickets(Report { settlement, columns, .. }: &Report) -> Vec<u8> {
                         Some(TicketHold::Unlisted) => "unlisted".to_owned(),
                         Some(TicketHold::Blocked) => "blocked".to_owned(),
                         Some(TicketHold::BlockedAt(group)) => format!("blocked at {group}"),
+                        Some(TicketHold::MissingAccount(group)) => format!("missing account at {group}"),
+                        Some(TicketHold::RepeatedReplacement) => "repeated replacement".to_owned(),
                     },
                     if settlement.are_leftovers_final { "final" } else { "provisional" }.to_owned(),
                 ],
@@ -183,16 +185,21 @@ fn encode_payments(Report { settlement, .. }: &Report) -> Vec<u8> {
 
 fn encode_unpaid_shares(Report { settlement, .. }: &Report) -> Vec<u8> {
     let rows = settlement.groups.iter().flat_map(|group| {
-        group.unpaid_shares.iter().map(move |share| {
-            let [debtor, payee] = [share.debt.payer, share.debt.payee].map(|id| {
-                group.find_account(id).map_or_else(
-                    || vec![format!("account {}", id.0), String::new()],
-                    |party| format_party(&party.name, party.key),
-                )
-            });
-            let amount = format_amounts(&group.currency, &[share.debt.amount.into()]);
-            let request = vec![escape_text(share.memo.as_str()), share.position.to_string()];
-            [format_party(&group.name, group.group), debtor, payee, amount, request].concat()
+        let format_account = |id: AccountId| {
+            group.find_account(id).map_or_else(
+                || vec![format!("account {}", id.0), String::new()],
+                |party| format_party(&party.name, party.key),
+            )
+        };
+        let members = group.unpaid_shares.iter().map(move |share| {
+            (format_account(share.debt.payer), share.debt.payee, share.debt.amount, &share.memo, share.position)
+        });
+        let guests = (group.unpaid_guest_shares.iter())
+            .map(|share| (format_party(&share.guest, ""), share.payee, share.amount, &share.memo, share.position));
+        members.chain(guests).map(move |(debtor, payee, amount, memo, position)| {
+            let amount = format_amounts(&group.currency, &[amount.into()]);
+            let request = vec![escape_text(memo.as_str()), position.to_string()];
+            [format_party(&group.name, group.group), debtor, format_account(payee), amount, request].concat()
         })
     });
     let header =

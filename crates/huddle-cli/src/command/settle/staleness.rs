@@ -1,6 +1,6 @@
 //! Describes how old the operator's files are.
 
-use huddle_settlement::StaleSource;
+use huddle_settlement::{StaleSource, Vendor};
 use huddle_types::{GroupId, PublicKey, TimestampMs};
 use jiff::{SignedDuration, Timestamp};
 
@@ -18,6 +18,12 @@ pub fn describe_stale_source(source: &StaleSource) -> String {
 
 pub fn describe_lost_device(key: &PublicKey) -> String {
     format!("LOST device {key}, by your decision: sales at a stall that only it knows are not deducted from any ticket")
+}
+
+pub fn describe_lost_vendor(Vendor { key, name }: &Vendor) -> String {
+    format!(
+        "LOST vendor \"{name}\" ({key}), by your decision: it needs no statement, and sales that no file shows are not deducted from any ticket"
+    )
 }
 
 pub fn describe_lost_stall(group: &GroupId) -> String {
