@@ -98,6 +98,15 @@ pub struct StatementQuery {
     pub challenge: Option<String>,
 }
 
+/// Options of a continuation.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ContinueQuery {
+    /// Whether to found a group even if a member has continued the kitty in one that this device lacks.
+    pub separate: bool,
+}
+
 /// A top-up to submit to the group that it names.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -247,6 +256,11 @@ impl GroupClient {
     /// Continues this group in a new one, enters the pending entries again, and returns the new group's status.
     pub async fn continue_group(&self) -> Result<Status> {
         fetch_json(self.build_request(Method::POST, "/continue")).await
+    }
+
+    /// Like [`Self::continue_group`], even if a member has continued the group in one that this node lacks.
+    pub async fn continue_group_separately(&self) -> Result<Status> {
+        fetch_json(self.build_request(Method::POST, "/continue").query(&ContinueQuery { separate: true })).await
     }
 
     /// Returns the statement of every final entry.

@@ -70,6 +70,13 @@ pub enum Error {
     ArchiveIncomplete,
     #[error("the sale at position {position} is refunded, or its refund is pending; charge the customer again")]
     SaleRefunded { position: u64 },
+    #[error("the kitty already continues in group {group_id}; {advice}")]
+    AlreadyContinued { group_id: huddle_types::GroupId, advice: String },
+    #[error(
+        "the kitty continues in group {group_id}, but {count} of this account's pending entries were not entered again: \
+         {details}. Until their own group has a quorum, they are in no statement, and other members may not count them"
+    )]
+    EntriesNotEntered { group_id: huddle_types::GroupId, count: usize, details: String },
     #[error("the node has halted this group: {0}")]
     Halted(String),
     #[error("storage failed: {0}; check the device's free space, then retry")]
@@ -188,6 +195,8 @@ impl Error {
             Self::Dissolved => ("dissolved", ErrorClass::Conflict),
             Self::GroupArchived => ("group_archived", ErrorClass::Conflict),
             Self::SaleRefunded { .. } => ("sale_refunded", ErrorClass::Conflict),
+            Self::AlreadyContinued { .. } => ("already_continued", ErrorClass::Conflict),
+            Self::EntriesNotEntered { .. } => ("entries_not_entered", ErrorClass::Conflict),
             Self::Halted(_) => ("halted", ErrorClass::Internal),
             Self::Storage(_) => ("storage_failed", ErrorClass::Internal),
         }

@@ -132,6 +132,12 @@ impl PendingPool {
         self.runs.iter().map(|(&(account, _), run)| (account, &run.entries))
     }
 
+    /// Returns whether it holds a run that `ledger` can execute, of another account than `own_account`.
+    pub fn has_foreign_runs(&mut self, ledger: &Ledger, own_account: AccountId) -> bool {
+        self.prune_runs(ledger);
+        self.iter_runs().any(|(account, _)| account != own_account)
+    }
+
     /// Returns the head of `account` after its runs.
     fn compute_head(&self, account: &Account) -> ChainHead {
         let runs = self.runs.range((account.id, 0)..=(account.id, Nonce::MAX));
@@ -145,7 +151,10 @@ impl PendingPool {
         }
         let mut heads: BTreeMap<AccountId, ChainHead> = BTreeMap::new();
         let dropped = self.runs.extract_if(.., |&(id, _), run| {
-            let Some(account) = ledger.get_account(id).filter(|account| is_member(ledger, account)) else {
+            // A decline may follow its sender's `Leave`.
+            let Some(account) =
+                ledger.get_account(id).filter(|account| !account.is_expelled() && !ledger.is_dissolved())
+            else {
                 return true;
             };
             let head = heads.entry(id).or_insert(ChainHead::from_account(Some(account)));

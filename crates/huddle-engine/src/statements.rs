@@ -118,7 +118,7 @@ impl<'a> StatementBuilder<'a> {
                 .map(|(position, open)| describe_open_request(self.node, position, open))
                 .collect::<Result<_>>()?,
             carried_entry_count: debts.as_mut().map_or(0, GroupDebts::remove_carried_entries) as u64,
-            debts: debts.map(|debts| DebtsView::sum_groups(&[DebtReport::from_final_state(debts, 0)], None)),
+            debts: debts.map(|debts| DebtsView::sum_groups(&[DebtReport::from_final_state(debts)], None)),
             file: Proof::Statement(Box::new(statement)).to_json(),
         })
     }

@@ -35,12 +35,17 @@ pub(crate) fn iter_carried_joins(consensus: &Consensus) -> impl Iterator<Item = 
     })
 }
 
-/// Returns the keys that the joins in the live events will make members, other than customers, once they execute.
-pub(crate) fn list_joining_members(consensus: &Consensus, ledger: &Ledger) -> Vec<PublicKey> {
+/// Lists the joins in the live events that will make their keys members, other than customers, once they execute.
+pub(crate) fn list_member_joins<'a>(consensus: &'a Consensus, ledger: &Ledger) -> Vec<(PublicKey, &'a Join)> {
     let will_admit_member = |(key, nonce, Join { admission, .. }): &(PublicKey, Nonce, &Join)| {
         !ledger.genesis().admits_as_customer(&admission.credential)
             & ledger.find_account(key).is_none_or(|account| *nonce >= account.next_nonce)
             & ledger.check_join(key, admission).is_ok()
     };
-    iter_carried_joins(consensus).filter(will_admit_member).map(|(key, ..)| key).collect()
+    iter_carried_joins(consensus).filter(will_admit_member).map(|(key, _, join)| (key, join)).collect()
+}
+
+/// Returns the keys of [`list_member_joins`].
+pub(crate) fn list_joining_members(consensus: &Consensus, ledger: &Ledger) -> Vec<PublicKey> {
+    list_member_joins(consensus, ledger).into_iter().map(|(key, _)| key).collect()
 }

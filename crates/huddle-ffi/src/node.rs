@@ -168,6 +168,12 @@ impl HuddleNode {
         group.map(HuddleGroup).map_err(convert_error)
     }
 
+    /// Like `continue_group`, but founds a group even if a member has continued the kitty in one that this device lacks.
+    pub fn continue_group_separately(&self, group_id: GroupId) -> Result<HuddleGroup> {
+        let group = self.0.get_group(group_id).and_then(|group| self.0.continue_group_separately(&group));
+        group.map(HuddleGroup).map_err(convert_error)
+    }
+
     /// Returns the group with `group_id`.
     pub fn get_group(&self, group_id: GroupId) -> Result<HuddleGroup> {
         self.0.get_group(group_id).map(HuddleGroup).map_err(convert_error)

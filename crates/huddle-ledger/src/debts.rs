@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    Account, AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, GroupId, Memo,
-    Name, Nonce, Party, Position, PublicKey, fold_name,
+    Account, AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, EntryTag, GroupId,
+    Lineage, Memo, Name, Nonce, Party, Position, PublicKey, fold_name,
 };
 
 use crate::clearing::plan_payments;
@@ -21,16 +21,24 @@ pub struct GroupDebts {
     pub group: GroupId,
     /// The group's name.
     pub name: Name,
+    /// The groups whose debts belong to one sum with this one's.
+    pub lineage: Lineage,
     /// Whether the group is dissolved.
     pub is_closed: bool,
     /// Whether each of these entries of this group is applied, for a caller that has read the log.
     pub origin_results: BTreeMap<EntryOrigin, bool>,
+    /// The unpaid requests of a group before version 5, which had no expenses. Its splits are among them, and do not count.
+    pub unpaid_requests: Vec<CountedExpense>,
     log_length: u64,
+    /// The position from which a statement holds the log, and the entries that are applied from there on.
+    applied_entries: Option<(Position, BTreeSet<EntryOrigin>)>,
     missing_account_count: usize,
     accounts: BTreeMap<PublicKey, AccountDebt>,
     expenses: Vec<CountedExpense>,
     /// Each with its position and its sender.
     carried_entries: Vec<(Position, PublicKey, CarriedEntry)>,
+    /// The generation of each group that a link names, and the link's first sender.
+    links: BTreeMap<GroupId, (u8, PublicKey)>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -94,6 +102,11 @@ pub struct Debts {
     pub missing_account_count: usize,
 }
 
+/// `accounts` are by increasing id.
+fn find_key(accounts: &[&Account], id: AccountId) -> Option<PublicKey> {
+    accounts.binary_search_by_key(&id, |account| account.id).ok().map(|index| accounts[index].key)
+}
+
 impl GroupDebts {
     /// Reads `ledger`. `archived_accounts` should hold the last state of each of its archived accounts.
     pub fn from_ledger<'a>(ledger: &'a Ledger, archived_accounts: &'a [huddle_types::ArchivedAccount]) -> Self {
@@ -104,15 +117,19 @@ impl GroupDebts {
 
     /// Reads `statement`.
     pub fn from_statement(statement: &VerifiedStatement) -> Self {
-        Self::from_state(statement.genesis(), &statement.state, &statement.list_accounts())
+        let (accounts, records) = (statement.list_accounts(), statement.get_last_records());
+        let entries = records.iter().filter_map(|record| record.as_entry()).filter(|entry| entry.rejection.is_none());
+        let origins = entries.filter_map(|entry| {
+            Some(EntryOrigin { group: *statement.group(), author: find_key(&accounts, entry.account)?, tag: entry.tag })
+        });
+        let applied_entries = Some((statement.log().length() - records.len() as u64, origins.collect()));
+        Self { applied_entries, ..Self::from_state(statement.genesis(), &statement.state, &accounts) }
     }
 
     /// `accounts` are by increasing id.
     fn from_state(genesis: &huddle_types::Genesis, state: &State, accounts: &[&Account]) -> Self {
         let (group, book) = (genesis.compute_group_id(), &state.v5_extension.expense_book);
-        let find_key = |id: AccountId| {
-            accounts.binary_search_by_key(&id, |account| account.id).ok().map(|index| accounts[index].key)
-        };
+        let find_key = |id| find_key(accounts, id);
         let convert_shares = |shares: &[huddle_types::Share]| {
             Vec::from_iter(
                 shares.iter().filter_map(|share| Some((Party::Member(find_key(share.debtor)?), share.amount))),
@@ -133,6 +150,22 @@ impl GroupDebts {
         });
         let carried_entries = (book.carried_entries.iter())
             .filter_map(|(&position, (sender, entry))| Some((position, find_key(*sender)?, entry.clone())));
+        let (links, carried_entries): (Vec<_>, _) = carried_entries.partition(|(.., entry)| entry.as_link().is_some());
+        let links = links
+            .iter()
+            .rev()
+            .filter_map(|(_, sender, entry)| entry.as_link().map(|(group, generation)| (group, (generation, *sender))));
+        let requests = state.requests.iter_requests().filter(|_| !genesis.is_v5());
+        let unpaid_requests = requests.filter_map(|(position, open)| {
+            Some(CountedExpense {
+                origin: EntryOrigin { group, author: find_key(open.payee)?, tag: EntryTag::NONE },
+                position: Some(position),
+                memo: open.request.memo.clone(),
+                total: open.request.sum_shares(),
+                open_shares: convert_shares(&open.request.shares),
+                declined_shares: Vec::new(),
+            })
+        });
         let cleared = accounts.iter().zip(Clearing::new(accounts, Some(genesis.issuer)).accounts);
         let debts = cleared.map(|(account, cleared)| {
             (account.key, AccountDebt { name: account.name.clone(), next_nonce: account.next_nonce, net: cleared.net })
@@ -140,13 +173,17 @@ impl GroupDebts {
         Self {
             group,
             name: genesis.name.clone(),
+            lineage: genesis.get_lineage(),
             is_closed: state.is_dissolved,
+            unpaid_requests: unpaid_requests.collect(),
+            applied_entries: None,
             origin_results: BTreeMap::new(),
             log_length: state.log.length(),
             missing_account_count: (state.account_count as usize).saturating_sub(accounts.len()),
             accounts: debts.collect(),
             expenses: expenses.collect(),
-            carried_entries: carried_entries.collect(),
+            carried_entries,
+            links: links.collect(),
         }
     }
 
@@ -163,6 +200,21 @@ impl GroupDebts {
         })
     }
 
+    /// Iterates over the carried entries of `sender` that are no links, each with its position.
+    pub fn iter_carried_entries(&self, sender: &PublicKey) -> impl Iterator<Item = (Position, &CarriedEntry)> {
+        self.carried_entries.iter().filter(move |each| each.1 == *sender).map(|(position, _, entry)| (*position, entry))
+    }
+
+    /// Iterates over the groups that this one's links name, each with its generation and the member who named it.
+    pub fn iter_links(&self) -> impl Iterator<Item = (GroupId, u8, PublicKey)> {
+        self.links.iter().map(|(&group, &(generation, sender))| (group, generation, sender))
+    }
+
+    /// Removes the copies, unless this group is a continuation. Those of a first group can have no original.
+    pub fn remove_invented_copies(&mut self) {
+        self.carried_entries.retain(|(.., entry)| self.lineage.generation > 0 || entry.action == CarriedAction::Cancel);
+    }
+
     /// Returns the number of records that the state covers.
     pub fn get_log_length(&self) -> u64 {
         self.log_length
@@ -174,17 +226,20 @@ impl GroupDebts {
         self.carried_entries.iter().any(|(_, key, other)| key == sender && get_identity(other) == get_identity(entry))
     }
 
-    /// Removes the carried entries, and returns their number. The sums of such groups can be added up.
+    /// Removes the carried entries other than links, and returns their number. The sums of such groups can be added up.
     pub fn remove_carried_entries(&mut self) -> usize {
         std::mem::take(&mut self.carried_entries).len()
     }
 
     /// Returns the state of `copy`, whose `origin` is in this group.
-    fn classify_copy(&self, origin: &EntryOrigin, copy: &EntryCopy) -> CopyState {
+    pub fn classify_copy(&self, origin: &EntryOrigin, copy: &EntryCopy) -> CopyState {
         let is_open_expense = self.expenses.iter().any(|expense| expense.origin == *origin);
         let account = self.accounts.get(&origin.author);
         let may_have_executed = account.map_or(self.missing_account_count > 0, |each| each.next_nonce > copy.min_nonce);
-        match self.origin_results.get(origin) {
+        let logged_result = self.applied_entries.as_ref().filter(|_| account.is_some()).and_then(|(start, applied)| {
+            Some(applied.contains(origin)).filter(|&is_applied| is_applied || *start <= copy.min_position)
+        });
+        match self.origin_results.get(origin).copied().or(logged_result) {
             _ if is_open_expense => CopyState::Superseded,
             Some(true) => CopyState::Superseded,
             None if may_have_executed => CopyState::Undetermined,
@@ -197,7 +252,7 @@ impl VerifiedStatement {
     /// Returns the number of open expenses and carried entries, which affect [`Debts`] and no balance.
     pub fn count_expense_entries(&self) -> usize {
         let book = &self.state.v5_extension.expense_book;
-        book.expenses.len() + book.carried_entries.len()
+        book.expenses.len() + book.carried_entries.values().filter(|(_, entry)| entry.as_link().is_none()).count()
     }
 }
 
@@ -220,7 +275,10 @@ impl Debts {
     /// Sums `groups`, which must have one currency. Of several states of one group, the latest counts.
     pub fn sum_groups(groups: &[GroupDebts]) -> Self {
         let mut by_length = Vec::from_iter(groups);
-        by_length.sort_by_key(|each| (each.log_length, std::cmp::Reverse(each.missing_account_count)));
+        by_length.sort_by_key(|each| {
+            let first_logged_position = each.applied_entries.as_ref().map(|(start, _)| *start);
+            (each.log_length, std::cmp::Reverse((each.missing_account_count, first_logged_position)))
+        });
         let groups = BTreeMap::from_iter(by_length.into_iter().map(|each| (each.group, each)));
         let mut debts = Self::default();
         let mut cancellations: BTreeMap<EntryOrigin, BTreeSet<PublicKey>> = BTreeMap::new();

@@ -88,8 +88,13 @@ impl Ledger {
 
     /// Returns the origin of the open expense at `position`, unless its author is archived.
     pub fn find_expense_origin(&self, position: Position) -> Option<EntryOrigin> {
-        let expense = self.state.v5_extension.expense_book.expenses.get(&position)?;
-        Some(EntryOrigin { group: self.group, author: self.get_account(expense.author)?.key, tag: expense.tag })
+        let (author, tag) = self.find_expense_entry(position)?;
+        Some(EntryOrigin { group: self.group, author: self.get_account(author)?.key, tag })
+    }
+
+    /// Returns the author and the tag of the open expense at `position`.
+    pub fn find_expense_entry(&self, position: Position) -> Option<(AccountId, EntryTag)> {
+        self.state.v5_extension.expense_book.expenses.get(&position).map(|expense| (expense.author, expense.tag))
     }
 
     pub(crate) fn is_expense_author(&self, position: Position, account: AccountId) -> bool {

@@ -22,6 +22,7 @@ mod identity;
 mod known_stalls;
 mod ledger;
 mod log_conflict;
+mod log_suffix;
 mod membership;
 pub mod merkle;
 mod money;
@@ -62,10 +63,12 @@ pub use identity::Identity;
 pub use known_stalls::{Attestation, KnownStalls};
 pub use ledger::Ledger;
 pub use log_conflict::LogConflict;
+pub use log_suffix::LogSuffix;
 pub use membership::Membership;
 pub use prepare::{PrepareError, split_expense};
 pub use proof_file::{
-    MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, attest_statement, mark_ticket_evidence, verify_proof_file,
+    MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, add_log_suffix, attest_statement, mark_ticket_evidence,
+    verify_proof_file,
 };
 pub use provisional::{ProvisionalLedger, affects_debts};
 pub use receipt::Receipt;

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use crate::execution::ensure;
 use crate::{
     Attestation, AuditError, ChainError, ConflictingResult, HistoryConflict, Identity, KnownStalls, LogConflict,
-    Receipt, SaleConflict, SnapshotError, Statement, VerifiedSaleReceipt, VerifiedStatement,
+    LogSuffix, Receipt, SaleConflict, SnapshotError, Statement, VerifiedSaleReceipt, VerifiedStatement,
 };
 
 /// Version 1 lacks the events of a statement and the statement of a receipt.
@@ -60,6 +60,9 @@ struct Envelope<P> {
     /// See [`Statement::sign_known_stalls`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     known_stalls: Option<KnownStalls>,
+    /// See [`add_log_suffix`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_suffix: Option<LogSuffix>,
 }
 
 /// Why a proof is refused.
@@ -100,8 +103,14 @@ impl Proof {
     /// Returns the content of the proof's file.
     pub fn to_json(&self) -> String {
         let known_stalls = if let Self::Statement(statement) = self { statement.known_stalls.clone() } else { None };
-        serde_json::to_string(&Envelope { version: VERSION, proof: self, is_ticket_evidence: false, known_stalls })
-            .expect("every map key is a number")
+        serde_json::to_string(&Envelope {
+            version: VERSION,
+            proof: self,
+            is_ticket_evidence: false,
+            log_suffix: None,
+            known_stalls,
+        })
+        .expect("every map key is a number")
     }
 }
 
@@ -118,6 +127,13 @@ pub fn attest_statement(file: &str, attestation: Attestation, vendor_key: &Secre
     let mut envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
     envelope.known_stalls.as_mut()?.add_attestation(attestation, vendor_key);
     serde_json::to_string(&envelope).ok()
+}
+
+/// Returns the statement `file` with the last records of its log, or `None` if it does not parse. They show whether the group
+/// has applied the entries that a continuation has copied. Release 0.5.0 ignores them.
+pub fn add_log_suffix(file: &str, log_suffix: LogSuffix) -> Option<String> {
+    let envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
+    serde_json::to_string(&Envelope { log_suffix: Some(log_suffix), ..envelope }).ok()
 }
 
 /// Parses and verifies a proof file of any kind, with no node and no group state.
@@ -152,7 +168,11 @@ fn verify_content(
         Proof::Statement(mut statement) => {
             statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
             statement.known_stalls = envelope.known_stalls;
-            Proof::Statement(Box::new(statement.verify(verifier)?))
+            let mut verified = statement.verify(verifier)?;
+            if let Some(log_suffix) = envelope.log_suffix {
+                verified.suffix_records = log_suffix.verify(verified.log())?;
+            }
+            Proof::Statement(Box::new(verified))
         }
         Proof::HistoryConflict(conflict) => Proof::HistoryConflict(Box::new(conflict.verify(verifier)?)),
         Proof::SaleReceipt(receipt) => Proof::SaleReceipt(Box::new(VerifiedSaleReceipt::verify(*receipt, verifier)?)),

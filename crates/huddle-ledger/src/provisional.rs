@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, DebitEvidence, Entries, EntryRecord, EntryTag, Hash, Operation, Signature};
+use huddle_types::{
+    AccountId, ArchivedAccount, DebitEvidence, Entries, EntryRecord, EntryTag, Hash, Join, Operation, PublicKey,
+    Signature,
+};
 
 use crate::Ledger;
 
@@ -23,26 +26,58 @@ pub struct ProvisionalLedger {
 impl ProvisionalLedger {
     /// Executes `runs` on a copy of `ledger`, by account id and nonce, so the order of `runs` matters only if two have
     /// different entries with one nonce. The first then prevails. The caller must have authenticated them.
-    pub fn new<'a>(ledger: &Ledger, runs: impl IntoIterator<Item = (AccountId, &'a Entries)>) -> Self {
+    ///
+    /// `joins` execute before the entries that would be rejected without them, whose senders may have seen them.
+    pub fn new<'a>(
+        ledger: &Ledger,
+        runs: impl IntoIterator<Item = (AccountId, &'a Entries)>,
+        joins: &[(PublicKey, &Join)],
+    ) -> Self {
         let mut by_account: BTreeMap<AccountId, Vec<&Entries>> = BTreeMap::new();
         runs.into_iter().for_each(|(account, run)| by_account.entry(account).or_default().push(run));
         let mut provisional = Self { ledger: ledger.clone(), entries: Vec::new() };
-        for (account, runs) in by_account {
-            while runs.iter().any(|run| provisional.execute_run(account, run)) {}
+        if !joins.is_empty() {
+            provisional.execute_runs(&by_account, true);
+            joins.iter().for_each(|(key, join)| provisional.execute_join(key, join));
         }
+        provisional.execute_runs(&by_account, false);
         provisional
+    }
+
+    fn execute_runs(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>, stops_at_rejection: bool) {
+        for (&account, runs) in by_account {
+            while runs.iter().any(|run| self.execute_run(account, run, stops_at_rejection)) {}
+        }
+    }
+
+    /// The nonce of a former member's join stays unused, because its run consumes that.
+    fn execute_join(&mut self, key: &PublicKey, join: &Join) {
+        let ledger = &mut self.ledger;
+        match ledger.find_account_id(key) {
+            _ if ledger.is_dissolved() || ledger.check_join(key, &join.admission).is_err() => {}
+            Some(id) if ledger.is_archived(id) => {}
+            Some(id) => ledger.reopen_account(id, join),
+            None => _ = ledger.open_account(*key, join),
+        }
+        ledger.new_records.clear();
+    }
+
+    /// Makes `archived` active, as the group does before an entry that names it.
+    pub fn revive_account(&mut self, archived: &ArchivedAccount) {
+        self.ledger.revive_account(archived);
+        self.ledger.new_records.clear();
     }
 
     /// Executes `operation`, which has no nonce yet, as the next entry of `account`.
     pub fn execute_unsigned_entry(&mut self, account: AccountId, tag: EntryTag, operation: Operation) {
         let Some(state) = self.ledger.get_account(account) else { return };
         let run = Entries { tags: vec![tag], ..Entries::new(state.next_nonce, state.spent_total, vec![operation]) };
-        self.execute_run(account, &run);
+        self.execute_run(account, &run, false);
     }
 
     /// Returns whether `run` consumed a nonce. Other entries than those that affect debts have no further effect, or a
     /// pending `Leave` or `Dissolve` would reject the entries of the accounts with higher ids.
-    fn execute_run(&mut self, account: AccountId, run: &Entries) -> bool {
+    fn execute_run(&mut self, account: AccountId, run: &Entries, stops_at_rejection: bool) -> bool {
         let ledger = &mut self.ledger;
         let Some(state) = ledger.get_account(account).filter(|state| !state.is_expelled() && !ledger.is_dissolved())
         else {
@@ -54,7 +89,15 @@ impl ProvisionalLedger {
             signature: Signature([0; 64]),
         };
         let mut has_executed = false;
-        for (tag, operation) in run.iter_executable(state.next_nonce, state.entry_digest) {
+        let (key, nonces) = (state.key, state.next_nonce..);
+        for ((tag, operation), nonce) in run.iter_executable(state.next_nonce, state.entry_digest).zip(nonces) {
+            let is_valid = || {
+                ledger.check_operation(account, operation).is_ok()
+                    && run.iter_conditions(nonce).all(|condition| ledger.check_condition(&key, condition).is_ok())
+            };
+            if stops_at_rejection && affects_debts(operation) && !is_valid() {
+                break;
+            }
             has_executed = true;
             if affects_debts(operation) {
                 ledger.execute_entry(account, tag, operation, run, &evidence);

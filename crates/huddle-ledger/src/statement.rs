@@ -193,6 +193,7 @@ impl Statement {
             source: self,
             state,
             tail_records,
+            suffix_records: Vec::new(),
             verified_sales,
             sale_receipt: None,
             is_signed_by_founder_only,
@@ -218,6 +219,8 @@ pub struct VerifiedStatement {
     pub(crate) state: State,
     /// The last records of the log, which the events decide.
     pub(crate) tail_records: Vec<LogRecord>,
+    /// The records of the file's [`crate::LogSuffix`].
+    pub(crate) suffix_records: Vec<LogRecord>,
     pub(crate) verified_sales: VerifiedSales,
     /// See [`VerifiedSaleReceipt::into_statement`].
     pub(crate) sale_receipt: Option<Arc<VerifiedSaleReceipt>>,

@@ -1,7 +1,7 @@
 //! One device's groups, and the inputs that drive them.
 
-mod cancellations;
 mod collection;
+mod lineages;
 mod stalls;
 mod stores;
 
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use huddle_types::{GroupId, Instant, PeerId, SecretKey};
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use self::lineages::{Kitty, read_debt_report};
 pub(crate) use self::stores::{OpenError, add_counter};
 use crate::context::Context;
 use crate::device_store::DeviceStore;
@@ -59,7 +60,7 @@ pub struct Device {
     /// `None` while the maintenance runs.
     next_maintenance: Mutex<Option<Instant>>,
     maintenance_worker: Box<dyn Worker>,
-    compared_lengths: Mutex<cancellations::ComparedLengths>,
+    lineage_schedule: Mutex<lineages::LineageSchedule>,
     /// `None` until a collector is heard.
     collection_server: Mutex<Option<huddle_collector::Server>>,
 }
@@ -112,7 +113,7 @@ impl Device {
             context,
             quota_bytes: config.quota_bytes,
             is_open: Mutex::new(true),
-            compared_lengths: Mutex::default(),
+            lineage_schedule: Mutex::default(),
             collection_server: Mutex::default(),
             stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
@@ -157,7 +158,7 @@ impl Device {
         {
             environment.schedule_deadline(deadline);
         }
-        self.carry_cancellations(&groups);
+        self.update_lineages(&groups);
         self.start_maintenance();
     }
 

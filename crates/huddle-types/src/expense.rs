@@ -52,6 +52,21 @@ pub struct CarriedEntry {
     pub action: CarriedAction,
 }
 
+impl CarriedEntry {
+    /// Returns the *link* that names `group`, of this `generation`, as another group of the lineage. It cancels nothing,
+    /// because no expense lacks a tag.
+    pub fn new_link(group: GroupId, generation: u8) -> Self {
+        let origin = EntryOrigin { group, author: PublicKey([generation; 32]), tag: EntryTag::NONE };
+        Self { origin, action: CarriedAction::Cancel }
+    }
+
+    /// Returns the arguments of [`Self::new_link`], if this is a link.
+    pub fn as_link(&self) -> Option<(GroupId, u8)> {
+        let (group, generation) = (self.origin.group, self.origin.author.0[0]);
+        (*self == Self::new_link(group, generation)).then_some((group, generation))
+    }
+}
+
 /// What a [`CarriedEntry`] does.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

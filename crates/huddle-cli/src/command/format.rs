@@ -68,7 +68,10 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
             "This device has no network. Connect it to the same Wi-Fi or hotspot as the other members.".into()
         }
         (_, 1..) if status.is_visit => {
-            "The stall is not answering. Stay in its range, or return and run `huddle wake`.".into()
+            format!(
+                "The stall is not answering. Stay in its range, or return and run `huddle wake --group {:.8}`.",
+                status.group_id
+            )
         }
         _ if status.store_notice.is_some() => status.store_notice.as_ref()?.message.clone(),
         (Phase::Joining, _) => "The group has not admitted this node yet; its members must be in range.".into(),

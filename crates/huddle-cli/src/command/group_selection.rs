@@ -44,6 +44,11 @@ fn has_ended_join(status: &Status) -> bool {
     status.phase == Phase::JoinWithdrawn || status.fault.as_ref().is_some_and(|fault| fault.code == "join_rejected")
 }
 
+/// A kitty is settled after its end, so it stays the default then.
+fn is_joined_kitty(status: &Status) -> bool {
+    !status.is_customer && get_vendor(status).is_none() && !has_ended_join(status)
+}
+
 fn is_till(status: &Status) -> bool {
     status.stall.as_ref().is_some_and(|stall| stall.till == status.key)
 }
@@ -51,7 +56,7 @@ fn is_till(status: &Status) -> bool {
 /// Lists the `groups` that `selector` may mean. Only its id selects a group that another continues or replaces.
 /// Another till's
 /// stall does not replace a running one that this device founded or took over, which may still take payments. A
-/// visited stall is the default only on a device that takes part in no group.
+/// visited stall is the default only on a device that has no kitty and takes part in no group.
 fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a Status> {
     let successors = Vec::from_iter(
         groups.iter().filter(|other| other.stall.as_ref().is_some_and(|stall| stall.previous_group.is_some())),
@@ -64,7 +69,8 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
         stalls.any(|stall| stall.previous_group == Some(status.group_id))
             || groups.iter().any(|other| other.continues_group(status) && !has_ended_join(other))
     };
-    let is_active = |status: &&Status| !has_ended(status) && !is_replaced(status);
+    let hides_visits = selector.is_none() && groups.iter().any(is_joined_kitty);
+    let is_active = |status: &&Status| !(has_ended(status) || is_replaced(status) || status.is_visit && hides_visits);
     let active = Vec::from_iter(groups.iter().filter(is_active));
     let is_match = |status: &Status| match selector {
         Some(name) => {
@@ -81,6 +87,7 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
     let is_candidate =
         |status: &&Status| is_selected_by_id(status.group_id, selector) || is_match(status) && !is_replaced(status);
     let mut candidates = Vec::from_iter(groups.iter().filter(is_candidate));
+    candidates.retain(|status| !(status.is_visit && hides_visits));
     // A name must not select a deletable group in place of an archive that the user may mean to delete.
     let supersedes_archives = |status: &&Status| match status.phase {
         Phase::Archived => false,
@@ -100,7 +107,9 @@ fn list_candidates<'a>(groups: &'a [Status], selector: Option<&str>) -> Vec<&'a 
 pub fn may_select_visit(list: &GroupList, selector: Option<&str>) -> bool {
     match selector {
         Some(text) => !list.groups.iter().any(|status| status.group_id.to_string() == text),
-        None => list_candidates(&list.groups, None).into_iter().all(has_ended),
+        None => {
+            !list.groups.iter().any(is_joined_kitty) && list_candidates(&list.groups, None).into_iter().all(has_ended)
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use huddle_engine::{Guest, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
-use super::debts::warn_if_pending_earlier;
+use super::debts::{warn_if_pending_earlier, warn_of_paid_shares};
 use super::format::{format_code, format_label, format_table};
 use super::output::build_error;
 use super::submission::SubmitOptions;
@@ -149,6 +149,7 @@ impl AnswerOptions {
 
     pub async fn cancel_request(self, context: &Context) -> Result<()> {
         let (group, position) = (context.connect_group().await?, self.position);
+        warn_of_paid_shares(&group, &group.client, position).await;
         self.submit
             .submit_request(
                 &group,

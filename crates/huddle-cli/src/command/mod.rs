@@ -3,6 +3,7 @@
 mod blocks;
 mod collect;
 mod context;
+mod continuation;
 mod debts;
 mod files;
 mod format;
@@ -87,9 +88,7 @@ enum Command {
     Repay(kitty::RepayCommand),
     Debts(debts::DebtsCommand),
     CancelExpense(debts::CancelExpenseCommand),
-    /// Continue a kitty that has lost its quorum in a new group, and enter your pending entries again
-    #[command(after_help = "Example:\n  huddle continue\n  huddle invite")]
-    Continue,
+    Continue(continuation::ContinueCommand),
     /// List the open payment requests to or from you, or show one request with the state of each share
     #[command(after_help = "Examples:\n  huddle requests --json\n  huddle requests 42")]
     Requests {
@@ -227,7 +226,7 @@ async fn run_command(command: Command, context: &Context) -> anyhow::Result<()> 
         Command::Repay(command) => command.run(context).await,
         Command::Debts(command) => command.run(context).await,
         Command::CancelExpense(command) => command.run(context).await,
-        Command::Continue => debts::continue_group(context).await,
+        Command::Continue(command) => command.run(context).await,
         Command::Refund(command) => command.run(context).await,
         Command::Statement(command) => command.run(context).await,
         Command::Receipt(command) => command.run(context).await,

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use huddle_api::{ExportFormat, ExportQuery, IS_CURRENT_HEADER, Scope};
-use huddle_engine::{Phase, Request, StatementView};
+use huddle_engine::{DebtsView, MemberState, MemberView, Phase, Request, StatementView};
 use huddle_ledger::{Proof, Receipt, verify_proof_file};
 use huddle_types::{Challenge, DirectVerifier};
 use serde_json::json;
@@ -14,7 +14,7 @@ use serde_json::json;
 use super::context::{Context, GroupContext};
 use super::debts::describe_debts;
 use super::files::{OutputFile, lock_parent_directory};
-use super::format::{format_label, format_table};
+use super::format::{format_account, format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
@@ -24,8 +24,19 @@ use super::submission::{SubmitOptions, TimeoutOption};
 
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
     let group = context.connect_group().await?;
-    let is_host =
-        group.client.list_members().await?.iter().any(|member| member.key == group.status.key && member.is_host);
+    let members = group.client.list_members().await?;
+    let is_host = members.iter().any(|member| member.key == group.status.key && member.is_host);
+    let is_away = |member: &&MemberView| {
+        let is_missing = group.status.missing_voters.iter().any(|voter| voter.id == member.id);
+        member.key != group.status.key && (member.state == MemberState::Suspended || member.is_asleep || is_missing)
+    };
+    let names = Vec::from_iter(members.iter().filter(is_away).map(|member| format_account(&member.name, member.id)));
+    if group.status.stall.is_none() && !names.is_empty() {
+        eprintln!(
+            "Warning: what these absent members have entered and not sent will never count: {}.",
+            names.join(", ")
+        );
+    }
     let action = if is_host { "dissolution of" } else { "vote to dissolve" };
     submit.submit_request(&group, &Request::Dissolve {}, &format!("{action} \"{}\"", group.status.settings.name)).await
 }
@@ -58,11 +69,20 @@ impl StatementCommand {
         if !view.is_closed && !balance.is_current {
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
-        context.output.print_value(&view, describe_statement(&group, &view))
+        let kitty_debts = match view.debts.as_ref().is_some_and(has_other_groups) {
+            true => Some(group.client.get_debts().await?).filter(|debts| debts.groups.len() > 1),
+            false => None,
+        };
+        context.output.print_value(&view, describe_statement(&group, &view, kitty_debts.as_ref()))
     }
 }
 
-fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
+fn has_other_groups(debts: &DebtsView) -> bool {
+    debts.lacks_earlier_group || !debts.missing_groups.is_empty()
+}
+
+/// `kitty_debts` sums the group with the others of its kitty.
+fn describe_statement(group: &GroupContext, view: &StatementView, kitty_debts: Option<&DebtsView>) -> String {
     let name = &group.status.settings.name;
     let title = if view.is_closed { "Closing statement" } else { "NOT CLOSED: statement" };
     let format_money = |amount: i64| group.currency.format_money(amount);
@@ -74,21 +94,23 @@ fn describe_statement(group: &GroupContext, view: &StatementView) -> String {
     for line in view.balances.iter().filter(|line| line.cash_held > 0) {
         lines.push(format!("{} holds {} in cash.", format_label(&line.account), format_money(line.cash_held)));
     }
-    let debts = view.debts.as_ref().filter(|debts| !debts.expenses.is_empty());
+    let debts = view.debts.as_ref().filter(|debts| !debts.expenses.is_empty() || has_other_groups(debts));
     if !view.payments.is_empty() && debts.is_none() {
         let rows = view.payments.iter().map(|payment| {
             [format_label(&payment.payer), format_label(&payment.payee), group.currency.format_money(payment.amount)]
         });
         lines.push(format!("\n{}", format_table(&["PAYER", "PAYS TO", "AMOUNT"], rows)));
     }
-    lines.extend(debts.map(|debts| format!("\n{}", describe_debts(&group.currency, debts))));
+    lines.extend(kitty_debts.or(debts).map(|debts| format!("\n{}", describe_debts(&group.currency, debts))));
+    if let Some(debts) = kitty_debts {
+        let ids = Vec::from_iter(debts.groups.iter().map(|each| format!("{:.8}", each.group_id))).join(", ");
+        lines.push(format!(
+            "\nThe file covers one group. Save that of each of {ids} with --group; `huddle debts FILE...` then gives this sum."
+        ));
+    }
     let requests = Vec::from_iter(view.unpaid_requests.iter().filter(|request| !request.is_expense).cloned());
     if !requests.is_empty() {
         lines.push(format!("\n{UNPAID_TITLE}\n{}", format_requests(group, &requests)));
-    }
-    if group.status.continuation.is_some() || view.carried_entry_count > 0 {
-        lines
-            .push("This covers one group, without what was entered again. `huddle debts` sums all of them.".to_owned());
     }
     if view.missing_account_count > 0 {
         lines.push(format!(

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
+use huddle_api::GroupClient;
 use huddle_engine::{
-    Error, MemberView, PaymentRequestView, Phase, Request, Status, SubmissionId, SubmissionState, SubmissionView,
-    WaitReason, format_order_number,
+    CountedVersion, Error, MemberView, PaymentRequestView, Phase, Request, Status, SubmissionId, SubmissionState,
+    SubmissionView, WaitReason, format_order_number,
 };
 use huddle_types::{GroupId, PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
+use super::group_selection::get_vendor;
 use super::output::{Unsuccessful, build_error};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -84,6 +86,18 @@ impl WaitOptions {
             None if self.no_wait => submission,
             None => try_refresh(group.client.get_submission(&id, Default::default())).await.unwrap_or(submission),
         };
+        if submission.state != SubmissionState::Applied
+            && !submission.is_in_progress()
+            && is_copy_counted(group, &id).await?
+        {
+            let text = format!(
+                "Counted: {description}. This group did not apply it ({}), but you entered it again in the group that continues \
+                 this one, and that copy counts. Do not repeat it.",
+                format_code(&submission.reason.as_deref().unwrap_or_default())
+            );
+            let value = Outcome { submission: &submission, group_id: group.status.group_id, is_copy_counted: true };
+            return group.output.print_value(&value, text);
+        }
         match submission.state {
             SubmissionState::Applied => {
                 // A top-up at a visited stall has no entry.
@@ -122,8 +136,10 @@ impl WaitOptions {
                     );
                     return self.report_pending(group, &submission, &status, text);
                 }
-                let mut text =
-                    format!("Pending, not final: {description}. It may still complete; see `huddle wait {id}`.");
+                let mut text = format!(
+                    "Pending, not final: {description}. It may still complete; see `huddle wait {id} --group {:.8}`.",
+                    status.group_id
+                );
                 text.extend(
                     submission.waiting_for.map(|reason| format!("\nIt waits for {}.", describe_prerequisite(reason))),
                 );
@@ -132,7 +148,8 @@ impl WaitOptions {
                         "\nIts outcome is unknown, so do not send it under another id. For a new transfer, omit --id or start it with {prefix}"
                     );
                 }
-                self.report_pending(group, &submission, &status, text)
+                let value = Outcome { submission: &submission, group_id: status.group_id, is_copy_counted: false };
+                self.report_pending(group, &value, &status, text)
             }
             SubmissionState::Rejected | SubmissionState::Failed => {
                 let reason = describe_reason(&submission);
@@ -141,6 +158,28 @@ impl WaitOptions {
             }
         }
     }
+}
+
+/// A submission that has no effect in its own group, or none yet.
+#[derive(serde::Serialize)]
+struct Outcome<'a> {
+    #[serde(flatten)]
+    submission: &'a SubmissionView,
+    group_id: GroupId,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_copy_counted: bool,
+}
+
+/// Returns whether a continuation of `group` counts a copy of its submission `id`.
+async fn is_copy_counted(group: &GroupContext, id: &SubmissionId) -> Result<bool> {
+    if group.status.is_customer || get_vendor(&group.status).is_some() {
+        return Ok(false);
+    }
+    let mut copies = group.client.get_debts().await?.carried_entries.into_iter();
+    Ok(copies.any(|copy| {
+        (copy.group_id, copy.submission_id.as_ref(), copy.counted)
+            == (group.status.group_id, Some(id), CountedVersion::Copy)
+    }))
 }
 
 /// Returns `None` unless the node answers `request` within [`REFRESH_TIMEOUT`].
@@ -305,7 +344,7 @@ pub struct WaitCommand {
 
 impl WaitCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let group = context.connect_group().await?;
+        let group = self.find_group(context).await?;
         let submission = group.client.get_submission(&self.id, Default::default()).await?;
         if group.status.is_visit && submission.is_in_progress() {
             // Its retries stop once the deadline has passed.
@@ -313,13 +352,51 @@ impl WaitCommand {
         }
         self.wait.report_outcome(&group, submission, &format!("submission {}", self.id), false).await
     }
+
+    /// Returns the selected group, unless `--group` is absent and exactly one other group or visited stall has the id.
+    async fn find_group(&self, context: &Context) -> Result<GroupContext> {
+        let has_id = async |group: &GroupClient| group.get_submission(&self.id, Default::default()).await.is_ok();
+        let selected = context.connect_group().await;
+        if context.group.is_some() || matches!(&selected, Ok(group) if has_id(&group.client).await) {
+            return selected;
+        }
+        let (client, mut matches) = (context.connect_node()?, Vec::new());
+        for status in client.list_groups().await?.groups {
+            if has_id(&client.select_group(status.group_id)).await {
+                matches.push(status);
+            }
+        }
+        match <[Status; 1]>::try_from(matches) {
+            Ok([status]) => GroupContext::new(context, &client, status),
+            Err(matches) if matches.is_empty() => selected,
+            Err(matches) => {
+                let choices = Vec::from_iter(matches.iter().map(|status| format!("{:.8}", status.group_id))).join(", ");
+                Err(build_error("ambiguous_group", format!("pass --group with one of {choices}")))
+            }
+        }
+    }
+}
+
+/// Names the other groups and visited stalls that have pending submissions, unless `--group` has excluded them.
+async fn describe_other_pending(context: &Context, group: &GroupContext) -> Result<Vec<String>> {
+    let groups = if context.group.is_some() { Vec::new() } else { context.connect_node()?.list_groups().await?.groups };
+    let others = groups.iter().filter(|other| other.group_id != group.status.group_id && other.pending_count > 0);
+    let describe = |other: &Status| {
+        format!("{} pending in \"{}\"; pass --group {:.8}.", other.pending_count, other.settings.name, other.group_id)
+    };
+    Ok(others.map(describe).collect())
 }
 
 pub async fn list_pending_submissions(context: &Context) -> Result<()> {
     let group = context.connect_group().await?;
     let submissions = group.client.list_pending_submissions().await?;
+    let other_lines = describe_other_pending(context, &group).await?;
     if submissions.is_empty() {
-        return context.output.print_value(&submissions, "Nothing is pending.");
+        let text = match other_lines.is_empty() {
+            true => "Nothing is pending.".to_owned(),
+            false => format!("Nothing is pending in group {:.8}.\n{}", group.status.group_id, other_lines.join("\n")),
+        };
+        return context.output.print_value(&submissions, text);
     }
     let (members, requests) = (group.client.list_members().await?, group.client.list_payment_requests().await?);
     let rows = submissions.iter().map(|view| {
@@ -328,7 +405,7 @@ pub async fn list_pending_submissions(context: &Context) -> Result<()> {
         [view.id.to_string(), description]
     });
     let mut lines = vec![format_table(&["ID", "REQUEST"], rows)];
-    lines.extend(describe_wait_reason(&group.status));
+    lines.extend(describe_wait_reason(&group.status).into_iter().chain(other_lines));
     context.output.print_value(&submissions, lines.join("\n"))
 }
 

@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "wallet/debts.js",
     "wallet/dialog.js",
     "wallet/entry-feed.js",
+    "wallet/expense-details.js",
     "wallet/group.js",
     "wallet/home.js",
     "wallet/index.html",

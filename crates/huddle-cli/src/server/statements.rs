@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use huddle_api::StatementQuery;
+use huddle_api::{ContinueQuery, StatementQuery};
 use huddle_engine::{DebtsView, PaymentRequestView, StatementView, Status};
 use huddle_node::Node;
 use utoipa_axum::router::OpenApiRouter;
@@ -43,11 +43,17 @@ async fn get_debts(State(node): State<Node>, SelectedGroup(group): SelectedGroup
 /// Continue this kitty in a new group, and enter this account's pending entries again
 ///
 /// It needs no quorum. If the device has already founded or joined a continuation, this returns the latest. Each entry
-/// counts once toward who owes whom, even if this group regains its quorum.
-#[utoipa::path(post, path = "/v1/groups/{group_id}/continue", tag = "group", params(GroupPath),
+/// counts once toward who owes whom, even if this group regains its quorum. It fails with `entries_not_entered` after it
+/// has tried every entry, and with `already_continued` if the latest group has ended or is not on this device.
+#[utoipa::path(post, path = "/v1/groups/{group_id}/continue", tag = "group", params(GroupPath, ContinueQuery),
     responses((status = OK, body = Status)))]
-async fn continue_group(State(node): State<Node>, SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Status>> {
-    let result = tokio::task::spawn_blocking(move || node.continue_group(&group)).await;
+async fn continue_group(
+    State(node): State<Node>,
+    SelectedGroup(group): SelectedGroup,
+    Query(query): Query<ContinueQuery>,
+) -> ApiResult<Json<Status>> {
+    let continue_group = if query.separate { Node::continue_group_separately } else { Node::continue_group };
+    let result = tokio::task::spawn_blocking(move || continue_group(&node, &group)).await;
     Ok(Json(result.expect("continuing a group does not panic")?.get_status()?))
 }
 

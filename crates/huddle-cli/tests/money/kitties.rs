@@ -1,5 +1,7 @@
 //! Expenses, pending entries and continuations on nodes that are killed or paused without notice.
 
+mod commands;
+
 use std::collections::BTreeMap;
 
 use huddle_engine::Phase;

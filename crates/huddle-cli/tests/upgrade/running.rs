@@ -38,6 +38,28 @@ async fn wait_for_net_positions(phone: &Phone) -> Value {
     Value::Object(debts["positions"].as_array().unwrap().iter().map(parse_position).collect())
 }
 
+/// Corrects what release 0.5.0 printed for the command `line` of the device `name` because of bugs 2306 and 2322.
+fn correct_kitty_output(name: &str, line: &str, expected: &mut Value) {
+    if line.starts_with("statement") && matches!(name, "Eva" | "Fay") {
+        let debts = &mut expected["debts"];
+        debts["is_provisional"] = json!(true);
+        debts["lacks_earlier_group"] = json!(debts["groups"][0]["group_id"].as_str().unwrap().starts_with("28d09de2"));
+    }
+    let rows = if expected.is_object() { expected.get_mut("entries") } else { Some(expected) };
+    for row in rows.and_then(Value::as_array_mut).into_iter().flatten().filter(|row| row["kind"] == "request") {
+        let ben_key = "7eb12f33c0cc746c89d1b107aca0163fa31209ac0718c6dd3ad295c4f9c95646";
+        match (row["position"].as_u64(), row["position"].as_str()) {
+            // An expense with a guest's share of 10.00.
+            (Some(13), _) => row["amount"] = json!(4000),
+            (_, Some("13")) => row["amount"] = json!("40.00"),
+            // A cash repayment.
+            (Some(17), _) => row["counterparty"] = json!({ "id": 1, "key": ben_key, "name": "Ben" }),
+            (_, Some("17")) => (row["counterparty"], row["counterparty_key"]) = (json!("Ben"), json!(ben_key)),
+            _ => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn read_commands_print_what_release_0_5_0_printed() {
     let fixture = Fixture::unpack(&["v5", "v5-golden"]).await;
@@ -52,7 +74,9 @@ async fn read_commands_print_what_release_0_5_0_printed() {
             let output = fixture.run_command(&format!("{line} --data-dir {name}")).await;
             assert_eq!(output.exit_code, record["exit_code"], "{context}: {output:?}");
             if let Some(expected_text) = expected.as_str() {
-                assert_extends(&parse_rows(&output.stdout), &parse_rows(expected_text), &context);
+                let mut rows = parse_rows(expected_text);
+                correct_kitty_output(name, line, &mut rows);
+                assert_extends(&parse_rows(&output.stdout), &rows, &context);
                 continue;
             }
             let actual: Value = serde_json::from_str(&output.stdout).unwrap();
@@ -63,6 +87,7 @@ async fn read_commands_print_what_release_0_5_0_printed() {
             for (_, fields) in VARIABLE_FIELDS.iter().filter(|(command, _)| line.split(' ').next() == Some(command)) {
                 expected.as_object_mut().unwrap().retain(|field, _| !fields.contains(&field.as_str()));
             }
+            correct_kitty_output(name, line, &mut expected);
             assert_extends(&actual, &expected, &context);
         }
         phone.process.kill().await.unwrap();

@@ -108,7 +108,7 @@ test("what is declined or withdrawn while it is pending does not count in the cl
   await waitForItem(benPage, "Expenses", "Tent", "Declined: Ann 20.00 EUR");
   cleo.isIsolated = false;
   await selectTab(annPage, "Activity");
-  await waitForItem(annPage, "Activity", "Ben withdrew a request", "Taxi");
+  await waitForItem(annPage, "Activity", "Ben withdrew an expense", "Taxi");
   await ben.waitForStatus((status) => status.pending_count === 0);
   await ann.runLine("dissolve");
   await clickButton(benPage, "Closing statement");

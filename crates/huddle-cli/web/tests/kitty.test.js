@@ -89,7 +89,7 @@ test("a split needs another member, can leave members out, and can be withdrawn"
   await clickButton(await waitForItem(ben, "Expenses", "Taxi"), "Withdraw");
   await submitForm(ben);
   for (const page of [ben, dev]) await selectTab(page, "Activity");
-  await waitForItem(dev, "Activity", "Ben withdrew a request");
+  await waitForItem(dev, "Activity", "Ben withdrew an expense");
   await (await waitForItem(dev, "Activity", "paid by Ben")).click();
   await waitForItem(dev, "Shares", "Dev", "15.00 EUR", "Withdrawn");
   await clickButton(dev, "Close");

@@ -4,6 +4,8 @@ import { createButton, createElement } from "../common/dom.js";
 import { formatCode, formatList, formatTime, quoteMemo } from "../common/format.js";
 import { createBadge, createDescriptionList, createRow } from "./components.js";
 import { openLiveDialog, runAction } from "./dialog.js";
+import { REPAYMENT_MEMO } from "./debts.js";
+import { findCancelledExpense, getCancelledOrigin } from "./expense-details.js";
 import { getAnsweredPosition, isOriginalPayment } from "./group.js";
 import { describeCondition } from "./notices.js";
 import { getPayment } from "./payments.js";
@@ -111,6 +113,25 @@ function isListed(group, { kind, result, counterparty, reason }) {
 
 /**
  * @param {Group} group
+ * @param {string | null | undefined} submissionId
+ * @param {string | null | undefined} reason Why it has no effect in this group.
+ * @returns {string | undefined}
+ */
+function describeOutcome({ debts, status }, submissionId, reason) {
+  const isCopyCounted = debts?.carried_entries.some(
+    (copy) =>
+      copy.counted === "copy" &&
+      copy.group_id === status.group_id &&
+      submissionId &&
+      copy.submission_id === submissionId,
+  );
+  return reason && isCopyCounted
+    ? "It counts through its copy in the new group. Do not enter it again."
+    : describeReason(reason);
+}
+
+/**
+ * @param {Group} group
  * @param {Submission} submission
  * @returns {Element}
  */
@@ -126,7 +147,7 @@ function createSubmissionRow(group, { id, request, state, reason, failed_at_ms: 
     details: [
       memo,
       state === "pending" && `${cause}. Not final, but it may still complete.`,
-      describeReason(reason),
+      describeOutcome(group, id, reason),
       typeof failedAtMs === "number" && formatTime(failedAtMs),
     ],
     aside: [createAmount(amount, state), createStateBadge(state)],
@@ -146,7 +167,7 @@ function createEntryRow(group, entry) {
     details: [
       customer,
       memo,
-      describeReason(entry.reason),
+      describeOutcome(group, entry.submission_id, entry.reason),
       describeRefunds(group, entry),
       formatTime(entry.unix_time_ms),
     ],
@@ -229,7 +250,7 @@ function summarizeRequest(group, request) {
       memo: quoteMemo(reference),
     };
   }
-  if ("carry" in request) return { title: "Change to an entry of an earlier group" };
+  if ("carry" in request) return summarizeCancellation(group, request) ?? { title: "Entered again" };
   if ("split" in request || "split_with_guests" in request) {
     const { participants, total, reference, guests } =
       "split" in request ? { ...request.split, guests: [] } : request.split_with_guests;
@@ -237,8 +258,10 @@ function summarizeRequest(group, request) {
       .filter(({ account }) => account !== group.status.key)
       .map(({ account }) => group.formatKey(account))
       .concat(guests.map(({ name }) => name));
+    const isRepayment =
+      participants.length === 1 && guests.length === 0 && ["", REPAYMENT_MEMO].includes(reference ?? "");
     return {
-      title: `Split with ${formatList(names, MAX_LISTED_NAMES)}`,
+      title: `${isRepayment ? "Cash repayment to" : "Split with"} ${formatList(names, MAX_LISTED_NAMES)}`,
       amount: group.formatMoney(total),
       memo: quoteMemo(reference),
     };
@@ -255,6 +278,30 @@ function summarizeRequest(group, request) {
 
 /**
  * @param {Group} group
+ * @param {Schemas["Request"] | undefined} request
+ * @returns {Summary | undefined} Nothing unless `request` cancels an expense that is pending or in an earlier group.
+ */
+function summarizeCancellation(group, request) {
+  const origin = getCancelledOrigin(request);
+  if (!origin) return undefined;
+  const expense = findCancelledExpense(origin);
+  return {
+    title: origin.author === group.status.key ? "You withdrew an expense" : "You declined your share of an expense",
+    amount: expense && group.formatMoney(expense.amount),
+    memo: quoteMemo(expense?.reference),
+  };
+}
+
+/**
+ * @param {Schemas["PaymentRequestView"] | undefined} request
+ * @returns {string}
+ */
+function getRequestNoun(request) {
+  return request?.is_expense ? "an expense" : "a request";
+}
+
+/**
+ * @param {Group} group
  * @param {number} position Of the payment request that this account answers.
  * @param {boolean} isPayment False if it declines its share or withdraws the request.
  * @returns {Summary}
@@ -262,13 +309,14 @@ function summarizeRequest(group, request) {
 function summarizeAnswer(group, position, isPayment) {
   const request = group.answeredRequests.get(position);
   const memo = quoteMemo(request?.reference);
-  if (!isPayment && request?.payee.key === group.status.key) return { title: "You withdrew a request", memo };
+  if (!isPayment && request?.payee.key === group.status.key)
+    return { title: `You withdrew ${getRequestNoun(request)}`, memo };
   const share = request?.shares.find(({ debtor }) => debtor.key === group.status.key);
   if (!share) return { title: isPayment ? "Share of a request" : "Request withdrawn or declined", memo };
   const payee = group.formatAccount(request?.payee);
   return isPayment
     ? { title: `To ${payee}`, amount: group.formatMoney(-share.amount), memo }
-    : { title: `You declined a request by ${payee}`, amount: group.formatMoney(share.amount), memo };
+    : { title: `You declined ${getRequestNoun(request)} by ${payee}`, amount: group.formatMoney(share.amount), memo };
 }
 
 /**
@@ -288,14 +336,22 @@ function summarizeEntry(group, entry) {
   }
   if (kind === "cancel_request") return summarizeAnswer(group, entry.request_position ?? 0, false);
   if (kind === "request") return { ...summarizeRequestEntry(group, entry), memo };
-  if (kind === "carried") return { title: money ? "Entered again" : "You cancelled an expense", amount: money, memo };
-  const requestMemo = quoteMemo(group.answeredRequests.get(entry.request_position ?? -1)?.reference);
+  if (kind === "link") return { title: "You told the members that the kitty has another group" };
+  if (kind === "carried") {
+    const cancellation = summarizeCancellation(
+      group,
+      group.expenseDetails.cancellations.get(entry.submission_id ?? ""),
+    );
+    return cancellation ?? { title: money ? "Entered again" : "You cancelled an expense", amount: money, memo };
+  }
+  const request = group.answeredRequests.get(entry.request_position ?? -1);
+  const requestMemo = quoteMemo(request?.reference);
   if (kind === "funded") return { title: "Money added", amount: `+${money}` };
   if (kind === "returned") return { title: "Back on your ticket", amount: `−${money}` };
   if (kind === "share_declined" || kind === "share_withdrawn") {
     const subject = isOwn ? "You" : group.formatAccount(account);
     return {
-      title: `${subject} ${kind === "share_declined" ? "declined a share" : "withdrew a request"}`,
+      title: `${subject} ${kind === "share_declined" ? "declined a share" : `withdrew ${getRequestNoun(request)}`}`,
       amount: money,
       memo: requestMemo,
     };
@@ -320,12 +376,19 @@ function summarizeEntry(group, entry) {
 
 /**
  * @param {Group} group
- * @param {Schemas["EntryView"]} entry Its amount is the sum of the accounts' shares, not what this account owes.
+ * @param {Schemas["EntryView"]} entry Its amount is the sum of the others' shares, not what this account owes.
  * @returns {Summary}
  */
-function summarizeRequestEntry(group, { position, account, amount }) {
+function summarizeRequestEntry(group, { position, account, counterparty, amount }) {
   const request = group.answeredRequests.get(position);
   const total = group.formatMoney(request?.total ?? amount ?? 0);
+  if (counterparty) {
+    const isOwn = account?.key === group.status.key;
+    const title = isOwn
+      ? `You repaid ${group.formatAccount(counterparty)}`
+      : `${group.formatAccount(account)} repaid you`;
+    return { title, amount: total };
+  }
   if (account?.key === group.status.key)
     return { title: `You ${request?.is_expense ? "split" : "requested"} ${total}` };
   const share = request?.shares.find(({ debtor }) => debtor.key === group.status.key);
@@ -366,7 +429,7 @@ function createEntryDetails(group, entry) {
   const { refunded_position: refundedPosition, request_position: requestPosition } = entry;
   const values = {
     State: createEntryBadge(entry),
-    Reason: describeReason(entry.reason),
+    Reason: describeOutcome(group, entry.submission_id, entry.reason),
     Amount: amount && createAmount(amount, entry.result),
     Refunded: Boolean(entry.refunded_amount) && group.formatMoney(entry.refunded_amount ?? 0),
     Customer: customer,

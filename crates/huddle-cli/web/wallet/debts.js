@@ -4,6 +4,7 @@ import { createButton, createElement } from "../common/dom.js";
 import { formatCount, formatList, quoteMemo } from "../common/format.js";
 import { createBadge, createNotice, createRow, createSection } from "./components.js";
 import { createField } from "./dialog.js";
+import { saveCancelledExpense } from "./expense-details.js";
 import { createAmountField, createMemberSelect, openSubmissionForm } from "./payments.js";
 import { isAnswerPending, openRequestDialog } from "./requests.js";
 import { describeReason } from "./states.js";
@@ -12,6 +13,8 @@ import { describeReason } from "./states.js";
 /** @import { Group } from "./group.js" */
 /** @typedef {Schemas["DebtsView"]} Debts */
 
+/** With this memo or none, the node lists an expense that one member bears wholly as a repayment. */
+export const REPAYMENT_MEMO = "Cash repayment";
 const MAX_LISTED_SHARES = 8;
 /** @type {Parameters<typeof createBadge>[0]} */
 const PROVISIONAL_BADGE = { text: "Not final", tone: "pending", icon: "clock" };
@@ -21,7 +24,7 @@ const ENTRY_NOUNS = {
   deposit: "Deposit",
   request: "Expense",
   cancel_request: "Cancellation",
-  carried: "Change to an earlier entry",
+  carried: "Cancellation or copy",
 };
 
 /**
@@ -37,12 +40,20 @@ export function formatParty(group, { key, name }) {
 }
 
 /**
+ * @param {Debts | null | undefined} debts
+ * @returns {boolean} Whether the kitty has another group, even if the sum lacks it.
+ */
+export function hasSeveralGroups(debts) {
+  return Boolean(debts && (debts.groups.length + debts.missing_groups.length > 1 || debts.lacks_earlier_group));
+}
+
+/**
  * @param {Group} group
  * @returns {Element | undefined} This account's net position, if the balance does not show it.
  */
 export function createNetPosition(group) {
   const { debts } = group;
-  if (!debts || (debts.expenses.length + debts.provisional_entries.length === 0 && debts.groups.length === 1))
+  if (!debts || (debts.expenses.length + debts.provisional_entries.length === 0 && !hasSeveralGroups(debts)))
     return undefined;
   const net = debts.positions.find(({ party }) => party.key === group.status.key)?.net ?? 0;
   const text =
@@ -59,8 +70,8 @@ export function createDebtSections(group) {
   if (!debts) return [];
   return [
     debts.is_provisional &&
-      createNotice({ tone: "pending", icon: "clock", title: "Not final", text: describeScope(debts) }),
-    !debts.is_provisional && debts.groups.length > 1 && createElement("p", {}, describeScope(debts)),
+      createNotice({ tone: "pending", icon: "clock", title: "Not final", text: describeScope(group, debts) }),
+    !debts.is_provisional && debts.groups.length > 1 && createElement("p", {}, describeScope(group, debts)),
     ...createSection("Who owes whom", createPaymentRows(group, debts, debts.payments)),
     group.isOpen() && createButton("Record a cash repayment", () => openRepaymentForm(group)),
     ...createSection(
@@ -68,8 +79,20 @@ export function createDebtSections(group) {
       debts.provisional_entries.map((entry, index) => createProvisionalRow(group, entry, index)),
     ),
     ...createSection(
+      "Your entries that are not included",
+      debts.omitted_entries.map((entry, index) => createProvisionalRow(group, entry, index, false)),
+    ),
+    ...createSection(
+      "Unpaid requests and splits, not included",
+      debts.unpaid_requests.map((request) => createExpenseRow(group, request, false)),
+    ),
+    ...createSection(
       "Expenses",
       debts.expenses.toReversed().map((expense) => createExpenseRow(group, expense, group.isOpen())),
+    ),
+    ...createSection(
+      "Paid or withdrawn",
+      group.expenseDetails.endedExpenses.map((request) => createEndedRow(group, request)),
     ),
     ...createSection(
       "Entered again",
@@ -79,10 +102,12 @@ export function createDebtSections(group) {
 }
 
 /**
+ * @param {Group} group
  * @param {Debts} debts
  * @returns {string} What the amounts cover.
  */
-function describeScope({ groups, provisional_entries: entries, lacks_earlier_group: lacksEarlierGroup }) {
+export function describeScope(group, debts) {
+  const { groups, provisional_entries: entries, lacks_earlier_group: lacksEarlierGroup } = debts;
   const names = groups.map(
     (each) => `“${each.name}” ${each.group_id.slice(0, 8)}${each.is_closed ? "" : " (not closed)"}`,
   );
@@ -90,6 +115,13 @@ function describeScope({ groups, provisional_entries: entries, lacks_earlier_gro
     entries.length > 0 && `This includes ${formatCount(entries.length, "record")} that the group has not confirmed.`,
     groups.length > 1 && `It sums ${names.join(" and ")}.`,
     lacksEarlierGroup && "This device lacks an earlier group, so its debts are not included.",
+    ...debts.missing_groups.map(({ group_id: groupId, named_by: member }) => {
+      const source = member ? `, according to ${formatParty(group, member)}` : "";
+      return `The kitty has another group, ${groupId.slice(0, 8)}${source}. Its debts are not included.`;
+    }),
+    (lacksEarlierGroup || debts.missing_groups.length > 0) &&
+      "Do not settle up from this list: ask a member of every group for the whole one.",
+    debts.unpaid_requests.length > 0 && "The unpaid requests and splits of this archive are not included.",
   ];
   return sentences.filter(Boolean).join(" ") || "The group may have entries that this device has not seen.";
 }
@@ -119,27 +151,59 @@ export function createPaymentRows(group, source, payments, evenText = "Nobody ow
 
 /**
  * @param {Group} group
+ * @param {string} label
+ * @param {Schemas["ExpenseShareView"][]} shares
+ * @returns {string | false}
+ */
+function describeShares(group, label, shares) {
+  const texts = shares.map(({ debtor, amount }) => `${formatParty(group, debtor)} ${group.formatMoney(amount)}`);
+  return texts.length > 0 && `${label}: ${formatList(texts, MAX_LISTED_SHARES)}`;
+}
+
+/**
+ * @param {Group} group
+ * @param {Schemas["PaymentRequestView"]} request An expense that is wholly paid or withdrawn.
+ * @returns {Element}
+ */
+function createEndedRow(group, { position, payee, reference, total, shares, guest_shares: guestShares }) {
+  const paidShares = shares.filter(({ state }) => state === "paid");
+  const isWithdrawn = Boolean(guestShares?.length) || shares.some(({ state }) => !["paid", "refunded"].includes(state));
+  const subject = payee.key === group.status.key ? "You" : group.formatAccount(payee);
+  return createRow({
+    key: position,
+    title: isWithdrawn ? `${subject} withdrew an expense` : `${subject} paid`,
+    details: [
+      quoteMemo(reference),
+      describeShares(group, "Paid", paidShares),
+      isWithdrawn && paidShares.length > 0 && "What was paid stays paid until it is refunded.",
+    ],
+    aside: [group.formatMoney(total ?? 0)],
+    click: () => openRequestDialog(group, position),
+  });
+}
+
+/**
+ * @param {Group} group
  * @param {Schemas["ExpenseView"]} expense
  * @param {boolean} hasButtons
  * @returns {Element}
  */
 export function createExpenseRow(group, expense, hasButtons) {
   const { author, reference, total } = expense;
-  const isOwn = author.key === group.status.key;
+  const subject = author.key === group.status.key ? "You" : formatParty(group, author);
+  const recipient = (expense.open_shares[0] ?? expense.declined_shares[0])?.debtor;
   const position = expense.group_id === group.status.group_id ? (expense.position ?? undefined) : undefined;
-  /** @type {(label: string, shares: Schemas["ExpenseShareView"][]) => string | false} */
-  const describeShares = (label, shares) => {
-    const texts = shares.map(({ debtor, amount }) => `${formatParty(group, debtor)} ${group.formatMoney(amount)}`);
-    return texts.length > 0 && `${label}: ${formatList(texts, MAX_LISTED_SHARES)}`;
-  };
   const canAnswer = hasButtons && (position === undefined || !isAnswerPending(group, position));
   return createRow({
     key: `${expense.id}-${position}`,
-    title: `${isOwn ? "You" : formatParty(group, author)} paid`,
+    title: expense.is_repayment
+      ? `${subject} repaid ${recipient?.key === group.status.key ? "you" : recipient && formatParty(group, recipient)}`
+      : `${subject} paid`,
     details: [
       quoteMemo(reference),
-      describeShares("Owed", expense.open_shares),
-      describeShares("Declined", expense.declined_shares),
+      !expense.is_repayment && describeShares(group, "Owed", expense.open_shares),
+      describeShares(group, "Paid", group.expenseDetails.listPaidShares(expense)),
+      describeShares(group, "Declined", expense.declined_shares),
     ],
     aside: [group.formatMoney(total), typeof expense.position !== "number" && createBadge(PROVISIONAL_BADGE)],
     click: position === undefined ? undefined : () => openRequestDialog(group, position),
@@ -153,7 +217,8 @@ export function createExpenseRow(group, expense, hasButtons) {
  * @param {number | undefined} position Present if the expense is final in this group.
  * @returns {(Element | false | undefined)[]}
  */
-function createAnswers(group, { open_shares: shares, cancel_request: cancellation, reference }, position) {
+function createAnswers(group, expense, position) {
+  const { open_shares: shares, cancel_request: cancellation, reference, is_repayment: isRepayment } = expense;
   if (!cancellation) return [];
   const amount = shares.find(({ debtor }) => debtor.key === group.status.key)?.amount;
   /** @type {(label: string, title: string, text: string, request: Schemas["Request"]) => Element} */
@@ -165,11 +230,24 @@ function createAnswers(group, { open_shares: shares, cancel_request: cancellatio
       submitLabel: label,
       checkRequest,
     };
-    return createButton(label, () => openSubmissionForm(group, form, () => request), "compact");
+    const buildRequest = () => {
+      saveCancelledExpense(request, { reference, amount: amount ?? expense.total });
+      return request;
+    };
+    return createButton(label, () => openSubmissionForm(group, form, buildRequest), "compact");
   };
-  if (amount === undefined)
-    return [createAnswer("Withdraw", "Withdraw the expense", "Its unpaid shares stop counting.", cancellation)];
+  if (amount === undefined) {
+    const paidText = describeShares(group, "These paid shares stay", group.expenseDetails.listPaidShares(expense));
+    const advice = paidText ? ` ${paidText}. Refund them under Activity if you enter the expense again.` : "";
+    return isRepayment
+      ? [createAnswer("Withdraw", "Withdraw the repayment", "It stops counting.", cancellation)]
+      : [createAnswer("Withdraw", "Withdraw the expense", `Its unpaid shares stop counting.${advice}`, cancellation)];
+  }
   const money = group.formatMoney(amount);
+  if (isRepayment) {
+    const text = `You did not get these ${money}, so they stop counting. This cannot be undone.`;
+    return [createAnswer("Not received", "Decline the repayment", text, cancellation)];
+  }
   const payText = `Your share of ${money} counts already. Paying it here confirms it, and does not change what you owe.`;
   return [
     position !== undefined && createAnswer("Pay", "Pay your share", payText, { pay_request: { position } }),
@@ -199,14 +277,16 @@ function checkShareFunds(group, amount) {
  * @param {Group} group
  * @param {Schemas["ProvisionalEntryView"]} entry
  * @param {number} key
+ * @param {boolean} hasBadge
  * @returns {Element}
  */
-function createProvisionalRow(group, { author, kind, amount, reference, expected_rejection: rejection }, key) {
+function createProvisionalRow(group, entry, key, hasBadge = true) {
+  const { author, kind, amount, reference, expected_rejection: rejection } = entry;
   return createRow({
     key,
     title: `${ENTRY_NOUNS[kind]} by ${formatParty(group, author)}`,
     details: [quoteMemo(reference), rejection && `Not counted. ${describeReason(rejection)}`],
-    aside: [typeof amount === "number" && group.formatMoney(amount), createBadge(PROVISIONAL_BADGE)],
+    aside: [typeof amount === "number" && group.formatMoney(amount), hasBadge && createBadge(PROVISIONAL_BADGE)],
   });
 }
 
@@ -246,6 +326,6 @@ function openRepaymentForm(group) {
     submitLabel: "Record it",
   };
   openSubmissionForm(group, form, async () => ({
-    split: { total: await readAmount(), participants: [{ account: recipient.value }], reference: "Cash repayment" },
+    split: { total: await readAmount(), participants: [{ account: recipient.value }], reference: REPAYMENT_MEMO },
   }));
 }

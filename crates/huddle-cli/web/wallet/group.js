@@ -3,6 +3,7 @@
 import { formatMoney } from "../common/format.js";
 import { fetchJson, fetchOptionalJson, sendRequest, waitForDelay } from "../common/http.js";
 import { completeRefundedAmount, EntryFeed } from "./entry-feed.js";
+import { ExpenseDetails } from "./expense-details.js";
 import { renderQrCode } from "./qr-code.js";
 import { getState } from "./states.js";
 import { fetchTickets, sumRemainders } from "./tickets.js";
@@ -50,16 +51,19 @@ export function findReplacement(groups, groupId) {
 /**
  * @param {Schemas["Status"][]} groups
  * @param {Schemas["Status"]} status
- * @returns {Schemas["Status"] | undefined} The latest of `groups` that continues the kitty of `status` and has not ended.
+ * @returns {Schemas["Status"] | undefined} The latest of `groups` that continues the kitty of `status`, even if it has ended.
+ *   A group that this device shares with nobody yields to another of its generation.
  */
-export function findSuccessor(groups, { group_id: groupId, continuation }) {
+export function findSuccessor(groups, status) {
   /** @type {(status: Schemas["Status"]) => number} */
-  const getGeneration = (status) => status.continuation?.generation ?? 0;
-  const firstGroupId = continuation?.first_group_prefix ?? groupId;
+  const getRank = ({ continuation }) =>
+    2 * (continuation?.generation ?? 0) - Number(continuation?.is_unshared ?? false);
+  const firstGroupId = status.continuation?.first_group_prefix ?? status.group_id;
   return groups
     .filter((other) => other.continuation && firstGroupId.startsWith(other.continuation.first_group_prefix))
-    .filter((other) => getGeneration(other) > (continuation?.generation ?? 0) && !ENDED_PHASES.includes(other.phase))
-    .sort((left, right) => getGeneration(right) - getGeneration(left))[0];
+    .filter((other) => other.phase !== "join_withdrawn" && other.fault?.code !== "join_rejected")
+    .filter((other) => getRank(other) > getRank(status))
+    .sort((left, right) => getRank(right) - getRank(left))[0];
 }
 
 /**
@@ -114,6 +118,9 @@ export class Group extends EventTarget {
   successor;
   /** @type {Schemas["DebtsView"] | undefined} Absent at a stall, unless its members share expenses. */
   debts;
+  /** @type {Schemas["Status"] | undefined} A kitty on this device that this one continues. */
+  predecessor;
+  expenseDetails = new ExpenseDetails();
   /** @type {Map<string, Submission>} The submissions that no entry describes: the pending ones, and those given up. */
   submissions = new Map();
   /** @type {Set<string>} The submissions that this screen has sent or listed as pending, and not yet listed as final. */
@@ -295,7 +302,11 @@ export class Group extends EventTarget {
   /** @returns {Promise<void>} */
   async #loadKitty() {
     this.debts = await fetchJson("GET", `${this.path}/debts`);
-    this.successor = findSuccessor((await fetchJson("GET", "/v1/groups")).groups, this.status);
+    /** @type {Schemas["GroupList"]} */
+    const { groups } = await fetchJson("GET", "/v1/groups");
+    this.successor = findSuccessor(groups, this.status);
+    this.predecessor = groups.find((other) => findSuccessor([this.status], other));
+    await this.expenseDetails.loadDetails(this);
   }
 
   /** @returns {Promise<void>} */

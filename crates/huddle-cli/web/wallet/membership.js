@@ -13,6 +13,9 @@ import { createCodeDisplay } from "./qr-code.js";
 /** @import { Schemas } from "../common/http.js" */
 /** @import { Group } from "./group.js" */
 
+const CONTINUED_KITTY_WARNING =
+  "This kitty has several groups, and who owes whom sums them all. Without this one, the others cannot show the right amounts.";
+
 /** @returns {void} */
 export function openCreateForm() {
   const groupName = createElement("input", { required: true, placeholder: "Camp kitty" });
@@ -26,7 +29,7 @@ export function openCreateForm() {
     createField(
       "Credit limit",
       creditLimit,
-      "The most that a member may owe. With 0, members spend only cash that they gave you. It cannot be changed later.",
+      "How far payments can take a member below zero. Shares of expenses have no limit. With 0, members pay only with cash that they gave you. It cannot be changed later.",
     ),
   ];
   /** @type {string[] | undefined} The groups that the device had before the first attempt. */
@@ -160,9 +163,10 @@ export function openCancelJoinForm(group) {
 /**
  * @param {string} groupId Of a group that has ended or cannot be opened.
  * @param {Child} [statementButton]
+ * @param {boolean} isContinued Whether the group is one of several of a kitty.
  * @returns {void}
  */
-export function openDeleteForm(groupId, statementButton) {
+export function openDeleteForm(groupId, statementButton, isContinued = false) {
   const text =
     "This erases the group’s record from this device for good. Its statement and receipts prove what you are owed, so save them first.";
   const checkbox = createElement("input", { type: "checkbox" });
@@ -178,7 +182,12 @@ export function openDeleteForm(groupId, statementButton) {
   };
   openForm({
     title: "Delete the group",
-    fields: [createElement("p", {}, text), statementButton, confirmation],
+    fields: [
+      createElement("p", {}, text),
+      isContinued && createElement("p", {}, CONTINUED_KITTY_WARNING),
+      statementButton,
+      confirmation,
+    ],
     submitLabel: "Delete",
     submit,
   });

@@ -6,7 +6,7 @@ import { createActivityRows, createSalesRows } from "./activity.js";
 import { scanCode } from "./codes.js";
 import { createAction, createDescriptionList } from "./components.js";
 import { createContinuationNotices, createContinueButton } from "./continuation.js";
-import { createDebtSections, createNetPosition } from "./debts.js";
+import { createDebtSections, createNetPosition, hasSeveralGroups } from "./debts.js";
 import { runAction } from "./dialog.js";
 import { createMemberRows } from "./members.js";
 import { openDeleteForm, openHostDialog, openInviteDialog, openLeaveForm, openSleepForm } from "./membership.js";
@@ -187,7 +187,7 @@ function createDetails(group) {
       !status.is_visit &&
       createButton(
         "Delete from this device",
-        () => openDeleteForm(status.group_id, isMember && createStatementButton()),
+        () => openDeleteForm(status.group_id, isMember && createStatementButton(), hasSeveralGroups(group.debts)),
         "danger",
       ),
   ];

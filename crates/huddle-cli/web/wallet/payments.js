@@ -90,12 +90,22 @@ export function isAway({ status }, { id, key, state, is_asleep: isAsleep }) {
  * @param {Schemas["Request"]} request
  * @returns {string | undefined} Why `request` may count a debt twice.
  */
-function describeDoubleCount({ debts, status }, request) {
+function describeDoubleCount({ debts, status, members }, request) {
   const payment = getPayment(request);
   const amount = payment?.amount ?? getExpenseTotal(request);
   const ownEntries = debts?.provisional_entries.filter(({ author }) => author.key === status.key) ?? [];
   if (amount && ownEntries.some((entry) => entry.group_id !== status.group_id && entry.amount === amount))
     return "Your entry of this amount is pending in the other group, and already counts. This would be a second one.";
+  const ownCopies = debts?.carried_entries.filter(
+    ({ author, counted }) => author.key === status.key && counted === "copy",
+  );
+  if (ownCopies?.some((copy) => copy.amount === amount))
+    return "Your entry of this amount from the earlier group was entered again, and counts. This would be a second one.";
+  const guests = "split_with_guests" in request ? request.split_with_guests.guests : [];
+  const namesake = guests.find(({ name }) =>
+    members.some((member) => member.name.toLowerCase() === name.toLowerCase()),
+  );
+  if (namesake) return `${namesake.name} is also a member. A guest of that name is a second debtor.`;
   const shares = debts?.expenses.flatMap((each) =>
     payment && each.author.key === payment.payee ? each.open_shares : [],
   );

@@ -1,18 +1,19 @@
 // Dissolution, statements and receipts.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatCount, formatError, quoteMemo } from "../common/format.js";
+import { formatCount, formatError, formatList, quoteMemo } from "../common/format.js";
 import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { createNotice, createRow, createSection, saveFile } from "./components.js";
-import { createExpenseRow, createPaymentRows } from "./debts.js";
+import { createExpenseRow, createPaymentRows, describeScope, formatParty, hasSeveralGroups } from "./debts.js";
 import { createAlert, createField, loadDialog, openForm, runAction } from "./dialog.js";
 import { getOriginId, Group, isOpenPhase } from "./group.js";
-import { openSubmissionForm } from "./payments.js";
+import { isAway, openSubmissionForm } from "./payments.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
 /** A new payment has no receipt until the group has certified a later checkpoint. */
 const RECEIPT_RETRY_COUNT = 20;
+const MAX_LISTED_NAMES = 8;
 const REFRESH_POLL_INTERVAL_MS = 200;
 /** @type {Parameters<typeof createNotice>[0]} */
 const UNCLOSED_STALL_NOTICE = {
@@ -43,7 +44,10 @@ export async function openDissolveForm(group) {
   const expenseText = group.debts?.expenses.length ? " Open shares of expenses count toward who pays whom." : "";
   const warning =
     !group.isVendorStaff() && createElement("p", {}, `${subject} can no longer be paid here.${expenseText}`);
-  const fields = [createElement("p", {}, text), warning];
+  const absentMembers = group.status.stall ? [] : group.listOpenMembers().filter((member) => isAway(group, member));
+  const absentNames = absentMembers.map((member) => group.formatAccount(member));
+  const absenceText = `Asleep or away: ${formatList(absentNames, MAX_LISTED_NAMES)}. What they have entered and not sent will never count.`;
+  const fields = [createElement("p", {}, text), absentNames.length > 0 && createElement("p", {}, absenceText), warning];
   if (group.isVendorStaff()) openForm({ title, fields, submitLabel, submit: () => closeStalls(group) });
   else openSubmissionForm(group, { title, fields, submitLabel }, () => ({ dissolve: {} }));
 }
@@ -98,6 +102,8 @@ export function openStatementDialog(group) {
   return loadDialog("Statement", async () => {
     /** @type {Schemas["StatementView"]} */
     const statement = await fetchJson("GET", `${group.path}/statement`);
+    if (hasSeveralGroups(statement.debts))
+      return createKittyStatement(group, await fetchJson("GET", `${group.path}/debts`));
     const missingCount = statement.missing_account_count;
     return [
       createNotice(
@@ -105,8 +111,6 @@ export function openStatementDialog(group) {
           ? { tone: "final", icon: "lock", title: "Closing statement", text: "The group has certified these amounts." }
           : { tone: "pending", icon: "clock", title: "Not closed", text: "Later payments will change these amounts." },
       ),
-      (group.debts?.groups.length ?? 0) > 1 &&
-        createElement("p", {}, "This covers one group. The Debts tab sums all of them, with what was entered again."),
       group.status.pending_count > 0 &&
         createElement("p", {}, "Your pending payments and expenses are not included. The Debts tab shows them."),
       ...createSection("Who pays whom", createStatementPaymentRows(group, statement)),
@@ -122,6 +126,41 @@ export function openStatementDialog(group) {
       ...(await createEarlierStatementControls(group, statement)),
     ];
   });
+}
+
+/**
+ * The payments of one group of a continued kitty settle nothing, so this shows and saves the sum.
+ * @param {Group} group
+ * @param {Schemas["DebtsView"]} debts
+ * @returns {(Element | false)[]}
+ */
+function createKittyStatement(group, debts) {
+  const title = debts.is_provisional ? "Not final" : "Closing statement";
+  const text = describeScope(group, debts);
+  const lines = debts.payments.map(
+    ({ payer, payee, amount }) =>
+      `${formatParty(group, payer)} pays ${formatParty(group, payee)} ${group.formatMoney(amount)}`,
+  );
+  const summary = [`${group.status.settings.name}: ${title}`, text, "", ...lines, ""].join("\n");
+  const statementButtons = debts.groups.map(({ group_id: groupId }) => {
+    const save = async () => saveStatement(groupId, await fetchJson("GET", `/v1/groups/${groupId}/statement`));
+    return createButton(`Save the statement of ${groupId.slice(0, 8)}`, () => runAction("Statement", save));
+  });
+  return [
+    createNotice({
+      title,
+      text,
+      ...(debts.is_provisional ? { tone: "pending", icon: "clock" } : { tone: "final", icon: "lock" }),
+    }),
+    ...createSection("Who pays whom", createPaymentRows(group, debts, debts.payments)),
+    ...createSection(
+      "Expenses",
+      debts.expenses.map((each) => createExpenseRow(group, each, false)),
+    ),
+    createButton("Save who pays whom", () => saveFile("who-pays-whom.txt", summary), "primary"),
+    createElement("p", {}, "The statements of all groups together prove this list: “huddle debts FILE...” sums them."),
+    ...statementButtons,
+  ];
 }
 
 /**

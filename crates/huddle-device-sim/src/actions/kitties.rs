@@ -7,7 +7,7 @@ use super::membership::{create_invite, join_group_as};
 use super::payments::{pay, send_new_submission};
 use crate::observation::register_group;
 use crate::oracles::debts;
-use crate::world::{KnownGroup, World};
+use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
 fn is_kitty(group: &KnownGroup, _: &Status) -> bool {
     group.vendor.is_none()
@@ -30,11 +30,24 @@ pub fn split_expense(world: &mut World) -> Option<()> {
 /// Pays or declines a share, or withdraws an expense.
 pub fn answer_expense(world: &mut World) -> Option<()> {
     let (_, device, group) = world.choose_membership(is_kitty)?;
+    let is_continuation = |(each, status): &(GroupIndex, Status)| *each == group && status.continuation.is_some();
+    if world.list_statuses(device).iter().any(is_continuation) && world.rng.random_bool(0.7) {
+        return cancel_expense(world, device, group);
+    }
     let requests = world.query_group(device, group, |each| each.read(|engine, _| engine.list_payment_requests()))?;
     let position = world.choose(requests)?.position;
     let request = world.choose([Request::PayRequest { position }, Request::CancelRequest { position }])?;
     let id = format!("answer{}", world.rng.random::<u64>()).parse().expect("the id is valid");
     world.call_group(device, "answer_expense", group, |each| each.submit(id, request)).map(drop)
+}
+
+/// Declines a share or withdraws an expense of any group that the view of `group` sums.
+fn cancel_expense(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
+    let group_id = world.groups[group].id;
+    let view = world.query_node(device, |node| node.get_debts(&node.get_group(group_id)?))?.ok()?;
+    let request = world.choose(Vec::from_iter(view.expenses.into_iter().filter_map(|each| each.cancel_request)))?;
+    let id = format!("cancel{}", world.rng.random::<u64>()).parse().expect("the id is valid");
+    world.call_group(device, "cancel_expense", group, |each| each.submit(id, request)).map(drop)
 }
 
 /// Submits an expense or a payment, often just after a member of a kitty has gone away without notice.
@@ -66,9 +79,7 @@ pub fn read_debts(world: &mut World) -> Option<()> {
 /// Continues a kitty in which the user has a pending entry, and invites some of its members.
 pub fn continue_kitty(world: &mut World) -> Option<()> {
     submit_pending_entry(world)?;
-    let has_pending_entry = |group: &KnownGroup, status: &Status| {
-        is_kitty(group, status) && status.pending_count > 0 && status.continuation.is_none()
-    };
+    let has_pending_entry = |group: &KnownGroup, status: &Status| is_kitty(group, status) && status.pending_count > 0;
     let (user, device, group) = world.choose_membership(has_pending_entry)?;
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
     let result =

@@ -1,12 +1,15 @@
 //! Who owes whom sums to zero, counts each expense and payment at most once over all continuations, and is never
 //! spendable. It is marked as provisional unless it follows from the final entries, and equals those after healing.
 
+mod completeness;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_engine::{CountedVersion, DebtsView, EntryKind, EntryResult, EntryView, Phase, Request, Status};
 use huddle_types::PublicKey;
 
+use self::completeness::{find_missing_group, find_unlisted_request, list_joined_groups, list_neighboring_groups};
 use super::convergence::{GroupState, get_group_state};
 use crate::history::History;
 use crate::world::{DeviceId, GroupIndex, World};
@@ -38,10 +41,32 @@ fn list_views(world: &World) -> Vec<(DeviceId, GroupIndex, Status, DebtsView)> {
 pub fn check_views(world: &mut World) {
     for (device, group, status, view) in list_views(world) {
         if let Some(problem) = find_problem(world, device, group, &status, &view) {
-            let location = format!("{} in {}", world.format_device(device), world.format_group(group));
-            world.report_violation(ORACLE, format_args!("{location}: {problem}: {view:?}"));
+            report_problem(world, device, group, &problem, &view);
         }
     }
+}
+
+fn report_problem(world: &mut World, device: DeviceId, group: GroupIndex, problem: &str, view: &DebtsView) {
+    let location = format!("{} in {}", world.format_device(device), world.format_group(group));
+    world.report_violation(ORACLE, format_args!("{location}: {problem}: {view:?}"));
+}
+
+/// Describes a view or a statement of a voter that is final without a group which another voter has met.
+fn find_partial_sum(world: &mut World) -> Option<(DeviceId, GroupIndex, String, DebtsView)> {
+    for (device, group, status, view) in list_views(world) {
+        let groups = list_neighboring_groups(world, group);
+        if status.phase != Phase::Voting || groups.len() < 2 {
+            continue;
+        }
+        let export = |node: &huddle_node::Node| node.export_statement(&node.get_group(status.group_id)?, None);
+        let statement_view = world.query_node(device, export).and_then(|result| result.ok()?.debts);
+        for view in [view].into_iter().chain(statement_view) {
+            if let Some(problem) = find_missing_group(world, &view, &groups) {
+                return Some((device, group, problem, view));
+            }
+        }
+    }
+    None
 }
 
 pub fn check_healed_views(world: &mut World) {
@@ -55,6 +80,10 @@ pub fn check_healed_views(world: &mut World) {
     world.wait_until(SUBMISSION_TIMEOUT, |world| find_pending_entry(world).is_none());
     if let Some((device, _, _, view)) = find_pending_entry(world) {
         world.report_violation(ORACLE, format_args!("device{device} still has {:?}", view.provisional_entries));
+    }
+    world.wait_until(SUBMISSION_TIMEOUT, |world| find_partial_sum(world).is_none());
+    if let Some((device, group, problem, view)) = find_partial_sum(world) {
+        report_problem(world, device, group, &problem, &view);
     }
     check_views(world);
 }
@@ -80,6 +109,12 @@ fn find_problem(
         return Some(format!("{balance:?} exceeds the final funds"));
     } else if !view.is_provisional && (!view.provisional_entries.is_empty() || !status.is_current) {
         return Some("it is not marked as provisional".to_owned());
+    }
+    let joined_groups = list_joined_groups(world, device, group);
+    if let Some(problem) = find_missing_group(world, view, &joined_groups)
+        .or_else(|| find_unlisted_request(world, device, (group, status), view))
+    {
+        return Some(problem);
     }
     if view.provisional_entries.iter().any(|entry| entry.author.key != Some(status.key))
         && status.needed_voter_count > 0

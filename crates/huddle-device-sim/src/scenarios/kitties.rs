@@ -1,5 +1,8 @@
 //! Who owes whom, for members that hold only a part of a kitty's entries.
 
+mod continuations;
+mod pending_entries;
+
 use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
 use huddle_node::Group;
 use huddle_types::Medium;
@@ -15,6 +18,7 @@ const ANN: UserId = 0;
 const BEN: UserId = 1;
 const CLEO: UserId = 2;
 const DEV: UserId = 3;
+const EVE: UserId = 4;
 
 fn form_kitty(member_count: usize) -> World {
     let mut world = create_world(Medium::Broadcast, 0.0);
@@ -31,6 +35,19 @@ impl World {
         self.run_on_node(user, |node| node.get_debts(&node.get_group(self.groups[group].id)?))
     }
 
+    fn submit_split(&self, user: UserId, group: GroupIndex, id: &str, total: u64, participants: &[UserId]) {
+        let participants = participants.iter().map(|&each| Participant { account: self.users[each].key, weight: 1 });
+        let request = Request::Split { total, participants: participants.collect(), reference: id.to_owned() };
+        self.submit_request(user, group, id, request);
+    }
+
+    /// Returns the group in which `user` continues `group`.
+    fn continue_kitty(&mut self, user: UserId, group: GroupIndex) -> GroupIndex {
+        let status =
+            self.run_on_node(user, |node| node.continue_group(&node.get_group(self.groups[group].id)?)?.get_status());
+        register_group(self, &status)
+    }
+
     /// Returns what `user` is owed in the view of `reader`, and whether that is provisional.
     fn read_net(&self, reader: UserId, user: UserId) -> (i64, bool) {
         let view = self.read_debts(reader, KITTY);
@@ -42,14 +59,10 @@ impl World {
 /// Ann pays 400 for four. Then `user` continues the kitty out of the others' range.
 fn continue_after_split(user: UserId) -> (World, GroupIndex) {
     let mut world = form_kitty(4);
-    let participants = world.users.iter().map(|each| Participant { account: each.key, weight: 1 }).collect();
-    let request = Request::Split { total: 400, participants, reference: String::new() };
-    world.submit_request(ANN, KITTY, "dinner", request);
+    world.submit_split(ANN, KITTY, "dinner", 400, &[ANN, BEN, CLEO, DEV]);
     (0..4).for_each(|reader| world.expect_within_timeout(|world| world.read_net(reader, ANN) == (300, false)));
     (0..4).for_each(|each| world.set_partition(&[each], Some(each as u32)));
-    let status =
-        world.run_on_node(user, |node| node.continue_group(&node.get_group(world.groups[KITTY].id)?)?.get_status());
-    let continuation = register_group(&mut world, &status);
+    let continuation = world.continue_kitty(user, KITTY);
     (world, continuation)
 }
 
@@ -75,7 +88,8 @@ fn revived_kitty_gets_the_decline_or_withdrawal_from_its_continuation() {
         let mut world = cancel_in_continuation(user);
         world.restart_device(user);
         world.set_partition(&[ANN, BEN, CLEO, DEV], None);
-        world.expect_within_timeout(|world| world.read_net(CLEO, ANN) == (expected_net, false));
+        world.expect_within_timeout(|world| world.read_net(CLEO, ANN) == (expected_net, true));
+        world.expect_within_timeout(|world| world.read_debts(CLEO, KITTY).provisional_entries.is_empty());
         assert_eq!(world.read_net(user, ANN).0, expected_net);
     }
 }
@@ -90,7 +104,6 @@ fn kitty_that_revives_without_a_member_of_its_continuation_shows_no_declined_sha
 }
 
 #[test]
-#[should_panic(expected = "bug 1812")]
 fn kitty_that_revives_with_a_member_who_holds_a_decline_shows_no_declined_share_as_final() {
     let (mut world, continuation) = continue_after_split(ANN);
     world.set_partition(&[ANN, BEN], Some(0));
@@ -104,7 +117,7 @@ fn kitty_that_revives_with_a_member_who_holds_a_decline_shows_no_declined_share_
     world.submit_request(CLEO, KITTY, "revived", request);
     assert_eq!(world.wait_for_submission(CLEO, KITTY, "revived").state, SubmissionState::Applied);
     world.advance_time(TIMEOUT);
-    assert_ne!(world.read_net(CLEO, ANN), (300, false), "bug 1812");
+    assert_eq!(world.read_net(CLEO, ANN), (200, true));
 }
 
 /// Ben holds a pending payment of Ann's store, which is then restored and makes another. The first is ordered only if Ben

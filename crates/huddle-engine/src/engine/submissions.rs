@@ -1,9 +1,11 @@
 //! The calls that submit requests, and the steps that take them from the outbox to their results.
 
+mod lineage;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use huddle_ledger::{Ledger, PrepareError};
+use huddle_ledger::{Ledger, PrepareError, ProvisionalLedger};
 use huddle_link::MemberId;
 use huddle_store::Result as StoreResult;
 use huddle_types::{
@@ -25,6 +27,7 @@ use crate::reader::sales::build_late_refund_id;
 use crate::submissions::{Attempt, DeferredRequests};
 use crate::ticket_blocks::list_replaced_tickets;
 use crate::ticket_returns::DueReturn;
+use crate::unordered::list_member_joins;
 use crate::{
     EntryView, Error, ErrorClass, FailureStore, Phase, Request, Result, SubmissionId, SubmissionView, TicketStore,
 };
@@ -409,7 +412,16 @@ impl Engine {
                 self.return_ticket_value();
                 attempt = self.edit_outbox(|editor| editor.sign_purchase(index, purchase, &mut deferred))?;
             }
-            if let Attempt::NeedsBarrier(reason) = attempt {
+            if matches!(attempt, Attempt::NeedsHeldEntries) {
+                let own_id = self.node().get_own_id();
+                let is_due =
+                    self.check_submission_barrier(index) && !self.pending_pool.has_foreign_runs(&self.ledger, own_id);
+                self.edit_outbox(|editor| editor.sign_dissolution(index, is_due, &mut deferred))?;
+            } else if matches!(attempt, Attempt::NeedsJoins) {
+                let ledger =
+                    ProvisionalLedger::new(&self.ledger, [], &list_member_joins(&self.consensus, &self.ledger));
+                self.edit_outbox(|editor| editor.sign_split_after_joins(index, &ledger.ledger, &mut deferred))?;
+            } else if let Attempt::NeedsBarrier(reason) = attempt {
                 let has_passed = self.check_submission_barrier(index);
                 self.edit_outbox(|editor| editor.reject_request(index, reason.filter(|_| has_passed), &mut deferred))?;
             } else if matches!(attempt, Attempt::Stopped) {

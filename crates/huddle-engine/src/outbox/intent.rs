@@ -8,6 +8,7 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::{ClientRequest, Outbox, SubmissionIndex};
 use crate::{Error, Request, Result};
 
 /// It is outside the request's tag, so a repetition of an id gets the first one's result however it selects accounts.
@@ -60,6 +61,11 @@ impl Intent {
         conditions.try_for_each(|condition| ledger.check_condition(sender, condition))
     }
 
+    /// Checks every condition, as the group does when the entry of `sender` executes.
+    pub fn check_conditions(&self, ledger: &Ledger, sender: &PublicKey) -> Result<(), Rejection> {
+        self.conditions.iter().try_for_each(|condition| ledger.check_condition(sender, condition))
+    }
+
     /// Returns `operation`, which was built from the request, as the user meant it.
     pub fn narrow_operation(&self, operation: Operation) -> Operation {
         if self.is_vote && operation == Operation::Dissolve { Operation::VoteToDissolve } else { operation }
@@ -68,5 +74,23 @@ impl Intent {
     /// Returns the conditions to sign with `operation`.
     pub fn get_conditions(&self, operation: &Operation) -> &[Condition] {
         if matches!(operation, Operation::Void { .. }) { &[] } else { &self.conditions }
+    }
+}
+
+impl Outbox {
+    /// Returns whether no condition can reject one pending deposit to `payee` and let another apply.
+    pub fn have_deposits_equal_conditions(&self, payee: &PublicKey) -> bool {
+        let is_deposit =
+            |client: &ClientRequest| matches!(client.request, Request::Deposit { account, .. } if account == *payee);
+        let deposits = self.submissions.values().filter(|each| each.client.as_ref().is_some_and(is_deposit));
+        deposits.is_sorted_by(|left, right| left.intent.conditions == right.intent.conditions)
+    }
+
+    /// Replaces the intent of submission `index`, which has no nonce.
+    pub fn set_intent(&mut self, index: SubmissionIndex, intent: Intent) {
+        if let Some(submission) = self.submissions.get_mut(&index).filter(|each| each.get_assignment().is_none()) {
+            submission.intent = intent;
+            self.changed.insert(index);
+        }
     }
 }

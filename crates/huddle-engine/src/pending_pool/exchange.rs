@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_consensus::Consensus;
+use huddle_ledger::affects_debts;
 use huddle_link::{Link, Recipient};
 use huddle_types::{AccountId, Medium};
 
@@ -32,7 +33,7 @@ pub(crate) struct ExchangeInputs<'a> {
     pub is_store_writable: bool,
 }
 
-fn can_hold_entries(node: NodeView) -> bool {
+pub(crate) fn can_hold_entries(node: NodeView) -> bool {
     node.has_ledger() && node.get_vendor_key().is_none() && !node.is_customer()
 }
 
@@ -66,8 +67,9 @@ impl PendingPool {
 
     /// Returns whether to call [`Self::exchange_entries`].
     pub fn needs_exchange(&self, node: NodeView, outbox: &Outbox) -> bool {
-        let has_stalled_request = node.progress.is_stalled(node.now) && outbox.get_request_count() > 0;
-        (!self.is_idle() || has_stalled_request) && can_hold_entries(node)
+        let has_stalled_entry =
+            node.progress.is_stalled(node.now) && outbox.iter_operations(node.get_final_nonce()).any(affects_debts);
+        (!self.is_idle() || has_stalled_entry) && can_hold_entries(node)
     }
 
     /// Shares the pending entries with the neighbors, or has a quorum order them. No commit may be running.

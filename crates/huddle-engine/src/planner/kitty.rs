@@ -1,13 +1,14 @@
 //! Plans payment requests, split expenses and refunds.
 
-use huddle_ledger::{PrepareError, build_expense, split_expense};
+use huddle_ledger::{Ledger, PrepareError, build_expense, split_expense};
 use huddle_types::{
-    AccountId, Amount, InclusionProof, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, Transfer,
-    TransferDetails,
+    Account, AccountId, Amount, InclusionProof, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, Transfer,
+    TransferDetails, compute_name_fingerprints,
 };
 
 use super::{Planner, Unprepared};
-use crate::outbox::SubmissionIndex;
+use crate::node_view::NodeView;
+use crate::outbox::{Intent, SubmissionIndex};
 use crate::{Error, Participant, Request, Result};
 
 impl Planner<'_> {
@@ -20,6 +21,24 @@ impl Planner<'_> {
             return Err(Error::for_parameter("participants")(reason).into());
         }
         self.build_split(total, &Vec::from_iter(members.into_iter().map(|id| (id, 1))), &[], memo)
+    }
+
+    /// Returns the operation of the split among all that is submission `index`, and its intent, if its members are those of
+    /// `joined`: the ledger after the unordered joins. The intent makes the group reject it if a newcomer gets another id.
+    pub fn predict_split(&self, index: SubmissionIndex, joined: &Ledger) -> Option<(Operation, Intent)> {
+        let mut intent = self.outbox.get_intent(index)?.clone();
+        let is_new = |account: &&Account| self.node.ledger.find_account_id(&account.key).is_none();
+        match &Vec::from_iter(joined.iter_accounts().filter(is_new).cloned())[..] {
+            [] => {}
+            newcomers @ [newcomer] if !compute_name_fingerprints(newcomer.name.as_str()).is_empty() => {
+                intent.require_name(newcomer.name.as_str(), newcomers).ok()?
+            }
+            // Only the order of their joins decides their ids.
+            _ => return None,
+        }
+        intent.check_conditions(joined, &self.node.key).ok()?;
+        let planner = Planner { node: NodeView { ledger: joined, ..self.node }, ..*self };
+        Some((planner.prepare_operation(&self.outbox.get_request(index)?.request).ok()?, intent))
     }
 
     pub fn prepare_split(

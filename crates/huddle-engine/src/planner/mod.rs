@@ -5,17 +5,19 @@ mod history;
 mod kitty;
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use huddle_catchup::CatchUp;
 use huddle_consensus::Consensus;
 use huddle_ledger::PrepareError;
 use huddle_types::{
-    AccountId, Amount, MAX_AMOUNT, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey, PurchaseTerms, Rejection,
-    Transfer, TransferDetails,
+    AccountId, Amount, CarriedAction, EntryTag, MAX_AMOUNT, MAX_VOTERS, Memo, Name, Operation, Position, PublicKey,
+    PurchaseTerms, Rejection, Transfer, TransferDetails, fold_name,
 };
 
 use crate::node_view::NodeView;
 use crate::outbox::{ClientRequest, Intent, Outbox};
+use crate::pending_pool::exchange::can_hold_entries;
 use crate::unordered::list_joining_members;
 use crate::{Error, Guest, Request, Result, TicketStore};
 
@@ -68,7 +70,16 @@ fn parse_memo(reference: &str) -> Result<Memo> {
 
 fn parse_guests(guests: &[Guest]) -> Result<Vec<(Name, u32)>> {
     let parse_guest = |guest: &Guest| Name::parse_required(&guest.name).map(|name| (name, guest.weight));
-    guests.iter().map(parse_guest).collect::<Result<_, _>>().map_err(Error::for_parameter("guests"))
+    let guests: Vec<_> =
+        guests.iter().map(parse_guest).collect::<Result<_, _>>().map_err(Error::for_parameter("guests"))?;
+    let mut names = BTreeSet::new();
+    match guests.iter().find(|(name, _)| !names.insert(fold_name(name.as_str()))) {
+        Some((name, _)) => Err(Error::for_parameter("guests")(format!(
+            "{:?} is listed twice, because case and spacing do not distinguish guests",
+            name.as_str()
+        ))),
+        None => Ok(guests),
+    }
 }
 
 /// What the planner needs from outside the replica and the outbox.
@@ -153,6 +164,15 @@ impl<'a> Planner<'a> {
             Request::SplitWithGuests { total, guests, reference, .. } => {
                 parse_guests(guests).and(parse_memo(reference)).and(check_amount(*total))
             }
+            Request::Carry { entry } if entry.origin.tag == EntryTag::NONE => {
+                Err(Error::for_parameter("entry")("its origin has no tag; pass a request that the node has built"))
+            }
+            Request::Carry { entry }
+                if entry.action != CarriedAction::Cancel
+                    && self.node.ledger.genesis().get_lineage().generation == 0 =>
+            {
+                Err(Error::for_parameter("entry")("it is a copy, and this group continues no other"))
+            }
             // A larger one would fit no event, and so would block the account's later entries.
             Request::Carry { entry } => Ok(huddle_ledger::check_carried_size(entry).map_err(PrepareError::from)?),
             Request::Refund { amount, reference, .. } => parse_memo(reference).and(amount.map_or(Ok(()), check_amount)),
@@ -211,7 +231,11 @@ impl<'a> Planner<'a> {
                 self.resolve_account(account)?;
                 // The group rejects a total that includes a rejected deposit. Only another payee can close between two entries.
                 let may_be_rejected = *account != self.node.key || self.predict_own_balance() > MAX_AMOUNT.into();
-                if may_be_rejected && self.outbox.has_issuer_deposit(self.node.get_final_nonce(), account) {
+                // Without a quorum, only a signed deposit reaches the other members.
+                let can_wait = !(self.node.progress.is_stalled(self.node.now)
+                    && can_hold_entries(self.node)
+                    && self.outbox.have_deposits_equal_conditions(account));
+                if may_be_rejected && can_wait && self.outbox.has_issuer_deposit(self.node.get_final_nonce(), account) {
                     return Err(Unprepared::EarlierEntry);
                 }
                 let pending = self.outbox.iter_operations(self.node.get_final_nonce());

@@ -2,11 +2,12 @@
 
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason, SaleTerms,
-    Transfer,
+    AccountId, Amount, EntryRecord, GroupId, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason,
+    SaleTerms, Transfer,
 };
 
 use super::GroupReader;
+use crate::debts::is_repayment;
 use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId, format_order_number};
 
 fn get_removal_code(reason: RemovalReason) -> &'static str {
@@ -33,6 +34,7 @@ fn get_kind(body: &RecordBody) -> EntryKind {
             Operation::Leave => EntryKind::Leave,
             Operation::AppointHost(_) => EntryKind::AppointHost,
             Operation::Request(_) | Operation::Split(_) | Operation::Expense(_) => EntryKind::Request,
+            Operation::Carried(ref carried) if carried.as_link().is_some() => EntryKind::Link,
             Operation::Carried(_) => EntryKind::Carried,
             Operation::CancelRequest(_) => EntryKind::CancelRequest,
             Operation::Dissolve | Operation::VoteToDissolve => EntryKind::Dissolve,
@@ -70,6 +72,11 @@ fn get_purpose(record: &LogRecord) -> Purpose {
         RecordBody::Entry(entry) => entry.operation.as_transfer().map_or(Purpose::Payment, Transfer::get_purpose),
         _ => Purpose::Payment,
     }
+}
+
+fn find_linked_group(record: &LogRecord) -> Option<GroupId> {
+    let Operation::Carried(carried) = &record.as_entry()?.operation else { return None };
+    carried.as_link().map(|(group, _)| group)
 }
 
 /// A customer without an account is known by its name and the key of its first ticket or top-up.
@@ -125,7 +132,7 @@ impl GroupReader<'_> {
             account,
             counterparty,
             amount,
-            reference: reference.to_owned(),
+            reference: find_linked_group(record).map_or_else(|| reference.to_owned(), |group| group.to_string()),
             order_number: self.find_sale_position(position, record)?.map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             refunded_amount: self.node.find_refunded_amount(position, record)?,
@@ -181,6 +188,13 @@ impl GroupReader<'_> {
             Operation::Carried(entry) => {
                 let (amount, memo) = crate::debts::describe_carried_entry(entry);
                 (None, amount, memo)
+            }
+            Operation::Expense(expense) => {
+                let (request, total) = (&expense.split.request, expense.split.total);
+                let guest_amounts = expense.guest_shares.iter().map(|share| share.amount);
+                let recipient = request.shares.first().filter(|share| is_repayment(total, share.amount, &request.memo));
+                let amount = guest_amounts.fold(request.sum_shares(), Amount::saturating_add);
+                (recipient.map(|share| share.debtor), Some(amount), request.memo.as_str())
             }
             _ => operation
                 .as_request()

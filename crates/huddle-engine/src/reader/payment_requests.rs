@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::OpenRequest;
 use huddle_store::Direction;
-use huddle_types::{AccountId, LogRecord, Operation, Position, Purpose, RecordBody, Share};
+use huddle_types::{AccountId, EntryOrigin, LogRecord, Operation, Position, Purpose, RecordBody, Share};
 
 use super::GroupReader;
 use crate::node_view::NodeView;
-use crate::{Error, ExpenseShareView, PartyLabel, PaymentRequestView, Result, ShareState, ShareView};
+use crate::{Error, ExpenseShareView, ExpenseView, PartyLabel, PaymentRequestView, Result, ShareState, ShareView};
 
 pub(super) const PAGE_LENGTH: usize = 1024;
 /// Bounds the time for which one call searches the log for the answers of other accounts.
@@ -49,11 +49,15 @@ pub(crate) fn describe_open_request(
         debtor: PartyLabel { key: None, name: share.name.to_string() },
         amount: share.amount,
     });
+    let payee = node.get_account_label(open.payee)?;
+    let origin = (record.as_ref().and_then(LogRecord::as_entry).filter(|_| expense.is_some()).zip(payee.key))
+        .map(|(entry, author)| EntryOrigin { group: *node.ledger.group(), author, tag: entry.tag });
     Ok(PaymentRequestView {
+        expense_id: origin.as_ref().map(ExpenseView::compute_id),
         is_expense: expense.is_some() || node.ledger.is_open_expense(position),
         guest_shares: guest_shares.collect(),
         position,
-        payee: node.get_account_label(open.payee)?,
+        payee,
         reference: open.request.memo.to_string(),
         total: record.as_ref().and_then(|record| record.as_entry()?.operation.get_request_total()),
         unix_time_ms: record.as_ref().map(|record| record.get_time_ms(node.ledger.genesis())),

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use huddle_ledger::Ledger;
 use huddle_store::Result as StoreResult;
 use huddle_types::{Amount, Operation, Position, Rejection};
 
 use super::OutboxEditor;
 use super::purchases::{Planned, UnsignedPurchase};
 use crate::outbox::{ClientRequest, SubmissionIndex};
+use crate::pending_pool::exchange::can_hold_entries;
 use crate::planner::Unprepared;
 use crate::purchase_clock::PurchaseGate;
 use crate::{Error, Request, Result, WaitReason};
@@ -46,6 +48,11 @@ pub(crate) enum Attempt {
     /// A recent entry may make the request valid. Call [`OutboxEditor::reject_request`], with this reason only if a barrier
     /// that is newer than the request has passed.
     NeedsBarrier(Option<Rejection>),
+    /// The request is a dissolution, which would end the other members' entries that this node holds. Call
+    /// [`OutboxEditor::sign_dissolution`].
+    NeedsHeldEntries,
+    /// The request is a split among members whose joins no quorum orders. Call [`OutboxEditor::sign_split_after_joins`].
+    NeedsJoins,
 }
 
 impl OutboxEditor<'_, '_> {
@@ -81,8 +88,12 @@ impl OutboxEditor<'_, '_> {
         if self.must_follow_deferred(request, deferred) {
             return Ok(self.defer_request(index, WaitReason::EarlierRequest, deferred));
         }
-        if matches!(request, Request::Dissolve {}) && self.planner().has_pending_refund_before(index) {
-            return Ok(Attempt::Stopped);
+        if matches!(request, Request::Dissolve {}) {
+            if self.planner().has_pending_refund_before(index) {
+                return Ok(self.wait_for_group(index, WaitReason::EarlierRequest, deferred));
+            } else if can_hold_entries(self.node()) {
+                return Ok(Attempt::NeedsHeldEntries);
+            }
         }
         let prepared = match self
             .outbox
@@ -90,6 +101,7 @@ impl OutboxEditor<'_, '_> {
             .map_or(Ok(()), |intent| intent.check_members(self.context.ledger, &self.context.key))
         {
             Ok(()) => self.planner().prepare_operation(request),
+            Err(_) if self.context.progress.is_stalled(self.context.now) => return Ok(Attempt::NeedsJoins),
             Err(rejection) => Err(Error::Refused(rejection.into()).into()),
         };
         match prepared.and_then(|operation| self.plan_terms(index, operation, gate)) {
@@ -108,6 +120,48 @@ impl OutboxEditor<'_, '_> {
     ) -> StoreResult<Attempt> {
         let prepared = self.sign_draws(purchase);
         self.finish_attempt(index, prepared, deferred)
+    }
+
+    /// Continues after [`Attempt::NeedsHeldEntries`]. The dissolution `is_due` once a quorum has answered since its
+    /// submission, and has ordered every held entry.
+    pub fn sign_dissolution(
+        &mut self,
+        index: SubmissionIndex,
+        is_due: bool,
+        deferred: &mut DeferredRequests,
+    ) -> StoreResult<Attempt> {
+        match is_due {
+            true => self.finish_attempt(index, Ok(Operation::Dissolve), deferred),
+            false => Ok(self.defer_request(index, WaitReason::GroupResponse, deferred)),
+        }
+    }
+
+    /// Continues after [`Attempt::NeedsJoins`]. `joined` is the ledger after the unordered joins.
+    pub fn sign_split_after_joins(
+        &mut self,
+        index: SubmissionIndex,
+        joined: &Ledger,
+        deferred: &mut DeferredRequests,
+    ) -> StoreResult<Attempt> {
+        let Some((operation, intent)) = self.planner().predict_split(index, joined) else {
+            return Ok(self.wait_for_group(index, WaitReason::GroupResponse, deferred));
+        };
+        self.outbox.set_intent(index, intent);
+        self.finish_attempt(index, Ok(operation), deferred)
+    }
+
+    /// Lets a request wait for entries that the group has yet to order. In a kitty, later requests pass it, because only
+    /// signed ones reach the other members.
+    fn wait_for_group(
+        &mut self,
+        index: SubmissionIndex,
+        reason: WaitReason,
+        deferred: &mut DeferredRequests,
+    ) -> Attempt {
+        if let Some(contact_time) = self.context.progress.get_contact_time().filter(|&time| time > self.context.now) {
+            self.context.set_deadline(self.state.schedule_retry(contact_time));
+        }
+        if can_hold_entries(self.node()) { self.defer_request(index, reason, deferred) } else { Attempt::Stopped }
     }
 
     fn finish_attempt(
@@ -139,14 +193,7 @@ impl OutboxEditor<'_, '_> {
                     false => self.reject_request(index, error.to_rejection(), deferred),
                 };
             }
-            Err(Unprepared::Invalid(_)) => {
-                if let Some(contact_time) =
-                    self.context.progress.get_contact_time().filter(|&time| time > self.context.now)
-                {
-                    self.context.set_deadline(self.state.schedule_retry(contact_time));
-                }
-                return Ok(Attempt::Stopped);
-            }
+            Err(Unprepared::Invalid(_)) => return Ok(self.wait_for_group(index, WaitReason::GroupResponse, deferred)),
         };
         Ok(self.defer_request(index, reason, deferred))
     }

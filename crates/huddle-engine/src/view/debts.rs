@@ -1,9 +1,10 @@
 //! Who owes whom.
 
-use huddle_types::{Genesis, GroupId, PublicKey};
+use huddle_ledger::Ledger;
+use huddle_types::{GroupId, Lineage, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryKind, Request};
+use crate::{EntryKind, Request, SubmissionId};
 
 /// Who owes whom, with the open shares of expenses. Amounts are in minor units. None of it is spendable.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,12 +12,14 @@ use crate::{EntryKind, Request};
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct DebtsView {
     /// Whether the amounts are not final: they include `provisional_entries`, a group may have entries that this node
-    /// lacks, or they sum several groups of which one is not closed or is absent.
+    /// lacks, an account or a group is missing, or they sum several groups of which one is not closed.
     pub is_provisional: bool,
     /// The groups that are summed, oldest first.
     pub groups: Vec<DebtGroupView>,
     /// Whether the groups continue one that is not among them.
     pub lacks_earlier_group: bool,
+    /// The other groups that belong to the sum and are not in it, such as a continuation that this device has not joined.
+    pub missing_groups: Vec<MissingGroupView>,
     /// Number of archived accounts that this node has not fetched.
     pub missing_account_count: u64,
     /// They sum to zero, unless an account is missing.
@@ -29,6 +32,28 @@ pub struct DebtsView {
     pub provisional_entries: Vec<ProvisionalEntryView>,
     /// The entries that were entered again in a later group.
     pub carried_entries: Vec<CarriedEntryView>,
+    /// This account's requests that have no position and are not included: they have failed, are withdrawn, or wait for
+    /// something that this node lacks. `expected_rejection` has the reason.
+    pub omitted_entries: Vec<ProvisionalEntryView>,
+    /// The unpaid requests of an archive, which are not included. Releases before 0.5 recorded a split as a request.
+    pub unpaid_requests: Vec<ExpenseView>,
+    /// The number of this account's entries of other groups that continuing would enter into the group whose debts were read.
+    pub unentered_count: u64,
+}
+
+/// A group that a [`DebtsView`] lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct MissingGroupView {
+    /// The group's id.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// See `ContinuationView`. Absent if it is not known.
+    pub generation: Option<u8>,
+    /// The member whose entry names the group. Absent if only this device knows of it, from a store that it has deleted or
+    /// cannot read.
+    pub named_by: Option<PartyLabel>,
 }
 
 /// How a group relates to the groups that it continues.
@@ -40,12 +65,22 @@ pub struct ContinuationView {
     pub first_group_prefix: String,
     /// 1 if it continues the first group, 2 if it continues a continuation of that, and so on.
     pub generation: u8,
+    /// Whether this device founded the group and is its only voter. Any other group of that generation supersedes it.
+    #[serde(default)]
+    pub is_unshared: bool,
 }
 
 impl ContinuationView {
-    pub(crate) fn from_genesis(genesis: &Genesis) -> Option<Self> {
-        let lineage = genesis.find_continued_lineage()?;
-        Some(Self { first_group_prefix: lineage.id.to_string(), generation: lineage.generation })
+    pub(crate) fn new(ledger: &Ledger, own_key: &PublicKey) -> Option<Self> {
+        let Lineage { id, generation } = ledger.genesis().find_continued_lineage()?;
+        let is_unshared =
+            ledger.genesis().founder == *own_key && ledger.roster().voters.iter().all(|voter| voter.key == *own_key);
+        Some(Self { first_group_prefix: id.to_string(), generation, is_unshared })
+    }
+
+    /// A group continues those of its lineage with a lower rank.
+    pub(crate) fn get_rank(&self) -> (u8, bool) {
+        (self.generation, !self.is_unshared)
     }
 }
 
@@ -53,7 +88,7 @@ impl crate::Status {
     /// Returns whether this group continues that of `other`, directly or not.
     pub fn continues_group(&self, other: &Self) -> bool {
         self.continuation.as_ref().is_some_and(|own| match &other.continuation {
-            Some(other) => other.first_group_prefix == own.first_group_prefix && other.generation < own.generation,
+            Some(other) => other.first_group_prefix == own.first_group_prefix && other.get_rank() < own.get_rank(),
             None => other.group_id.to_string().starts_with(&own.first_group_prefix),
         })
     }
@@ -131,6 +166,8 @@ pub struct ExpenseView {
     pub reference: String,
     /// The expense, including the author's own part.
     pub total: u64,
+    /// Whether it records cash that the author gave to its only debtor.
+    pub is_repayment: bool,
     /// The shares that count.
     pub open_shares: Vec<ExpenseShareView>,
     /// The shares that their debtors declined. They went back to the author.
@@ -171,6 +208,8 @@ pub struct ProvisionalEntryView {
     pub expected_rejection: Option<String>,
     /// Whether it is this account's, is pending in a group that this device has continued, and is not entered again yet.
     pub can_enter_again: bool,
+    /// The client's id, if it was submitted through this node.
+    pub submission_id: Option<SubmissionId>,
 }
 
 /// An entry that was entered again in a later group.
@@ -178,6 +217,11 @@ pub struct ProvisionalEntryView {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct CarriedEntryView {
+    /// The group of the original.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// The original's id, if it was submitted through this node.
+    pub submission_id: Option<SubmissionId>,
     /// The member who submitted it.
     pub author: PartyLabel,
     /// The payee of a payment. Absent for an expense.

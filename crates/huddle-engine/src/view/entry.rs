@@ -27,7 +27,8 @@ pub enum EntryKind {
     Expel,
     /// `account` makes `counterparty` a host.
     AppointHost,
-    /// `account` asks others to pay it `amount` in all, or records an expense of which other accounts owe `amount`.
+    /// `account` asks others to pay it `amount` in all, or records an expense of which others, guests included, owe
+    /// `amount`. For a cash repayment, `counterparty` is its recipient.
     Request,
     /// `account` withdraws or declines a payment request.
     CancelRequest,
@@ -66,6 +67,8 @@ pub enum EntryKind {
     /// `account` enters a pending entry of an earlier group again, or cancels its part of an expense there. It affects who
     /// owes whom, and no balance.
     Carried,
+    /// `account` names another group of this kitty, such as its continuation. `reference` is that group's id.
+    Link,
 }
 
 /// The result of a final entry.
@@ -266,6 +269,19 @@ pub enum WaitReason {
     EarlierRequest,
     /// The group's clock, or entries that the node may lack.
     GroupResponse,
+}
+
+impl WaitReason {
+    /// Returns the name under which it is serialized.
+    pub(crate) fn get_code(self) -> &'static str {
+        match self {
+            Self::OwnHistory => "own_history",
+            Self::ArchivedAccount => "archived_account",
+            Self::RefundedPayment => "refunded_payment",
+            Self::EarlierRequest => "earlier_request",
+            Self::GroupResponse => "group_response",
+        }
+    }
 }
 
 /// The accounts of a group, active or archived.

@@ -80,6 +80,9 @@ pub struct PaymentRequestView {
     /// Whether the unpaid shares count toward who owes whom. Those of a plain request do not.
     #[serde(default)]
     pub is_expense: bool,
+    /// The expense's id in who owes whom. Absent for a plain request, and until this node has fetched the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expense_id: Option<String>,
     /// The shares of an expense's guests. Empty until this node has fetched the request's entry.
     #[serde(default)]
     pub guest_shares: Vec<crate::ExpenseShareView>,

@@ -220,7 +220,7 @@ fn provisional_ledger_is_independent_of_the_order_of_runs_and_leaves_the_ledger_
     ];
     for _ in 0..runs.len() {
         runs.rotate_left(1);
-        let provisional = ProvisionalLedger::new(&group.ledger, runs.iter().map(|(account, run)| (*account, run)));
+        let provisional = ProvisionalLedger::new(&group.ledger, runs.iter().map(|(account, run)| (*account, run)), &[]);
         let rejections = Vec::from_iter(provisional.entries.iter().map(|entry| entry.rejection));
         assert_eq!(rejections, [None, None, Some(Rejection::InsufficientFunds)]);
         let debts = Debts::sum_groups(&[GroupDebts::from_ledger(&provisional.ledger, &[])]);

@@ -1,6 +1,6 @@
 //! Keeps the device's known stalls, and gives them to the engines of their vendor.
 
-use huddle_types::{Genesis, PublicKey};
+use huddle_types::{Genesis, Lineage, PublicKey};
 
 use super::Device;
 use crate::device_store::{Durability, Row, StallRecord};
@@ -8,7 +8,7 @@ use crate::group::Group;
 use crate::known_stalls::KnownStalls;
 
 impl Device {
-    /// Records the vendor of `group`, which has just started. If this device is or was its staff, it becomes a known stall.
+    /// Records the vendor and the lineage of `group`, which has just started. If this device is or was its staff, it becomes a known stall.
     pub(crate) fn record_group(&self, group: &Group) {
         let Ok((genesis, is_staff)) =
             group.read(|engine, _| Ok((engine.get_genesis().clone(), engine.get_own_stall_issuer().is_some())))
@@ -17,6 +17,9 @@ impl Device {
         };
         let vendor = genesis.extension.vendor.as_ref().map(|proof| proof.key);
         self.merge_stall_row(Row::GroupVendor(group.get_id(), vendor), Durability::Unsynced);
+        let Lineage { id, generation } = genesis.get_lineage();
+        let durability = if generation > 0 { Durability::Synced } else { Durability::Unsynced };
+        self.merge_stall_row(Row::Lineage(group.get_id(), id, generation), durability);
         if is_staff || vendor.is_some_and(|vendor| self.read_known_stalls(vendor).get_record(group.get_id()).is_some())
         {
             self.record_stall(&genesis);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::{HeldTicket, TicketUsage};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_types::{
-    Amount, BlockSegment, DirectVerifier, DoubleDrawProof, EntryTag, Fingerprint, Genesis, GroupId, Item,
+    Amount, BlockSegment, DirectVerifier, DoubleDrawProof, EntryTag, Fingerprint, Genesis, GroupId, Item, LineageId,
     PaymentSource, PublicKey, Rejection, TicketRevocation, TimestampMs, codec,
 };
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ pub(crate) enum Row {
     StallEnd(GroupId, StallEnd),
     /// The most complete statement of the stall that its staff have saved from this device.
     SavedStatement(GroupId, StatementExtent),
+    /// The lineage and the generation of a group that has run on this device.
+    Lineage(GroupId, LineageId, u8),
 }
 
 /// How the part of this device in a stall of whose staff it was has ended. A later variant replaces an earlier one.
@@ -123,6 +125,7 @@ pub(crate) struct Tables {
     moved_archives: BTreeSet<GroupId>,
     confirmed_archives: BTreeSet<GroupId>,
     is_key_imported: bool,
+    lineages: BTreeMap<GroupId, (LineageId, u8)>,
     stall_ends: BTreeMap<GroupId, StallEnd>,
     pub saved_statements: BTreeMap<GroupId, StatementExtent>,
     pub blocks: BlockStore,
@@ -153,6 +156,7 @@ impl Row {
             Self::Evidence(group_id, _) => codec::encode(&(8u8, group_id)),
             Self::ImportedGroup(group_id) => codec::encode(&(9u8, group_id)),
             Self::MovedArchive(group_id) => codec::encode(&(10u8, group_id)),
+            Self::Lineage(group_id, ..) => codec::encode(&(20u8, group_id)),
             Self::ImportedKey => codec::encode(&11u8),
             Self::Visit(group_id, _) => codec::encode(&(12u8, group_id)),
             Self::Purchase(group_id, record) => codec::encode(&(13u8, group_id, &record.id)),
@@ -248,6 +252,7 @@ impl Tables {
             Row::ImportedGroup(group_id) => self.imported_groups.insert(*group_id),
             Row::MovedArchive(group_id) => self.moved_archives.insert(*group_id),
             Row::ConfirmedArchive(group_id) => self.confirmed_archives.insert(*group_id),
+            Row::Lineage(group_id, id, generation) => replace_value(&mut self.lineages, *group_id, &(*id, *generation)),
             Row::ImportedKey => !std::mem::replace(&mut self.is_key_imported, true),
             Row::Visit(group_id, record) => replace_value(&mut self.customer.visits, *group_id, record),
             Row::Purchase(group_id, record) => self.customer.insert_purchase(*group_id, record),
@@ -281,7 +286,7 @@ impl Tables {
             Row::Submission(group_id, fingerprint) => {
                 self.submissions.get(group_id).is_none_or(|recorded| !recorded.contains(fingerprint))
             }
-            Row::WithdrawnTag(..) | Row::GroupVendor(..) => true,
+            Row::WithdrawnTag(..) | Row::GroupVendor(..) | Row::Lineage(..) => true,
             Row::BlockSegment(segment) => self.blocks.find_segment(&segment.compute_id()).is_none(),
             Row::BlockedFingerprint { issuer, group_id, fingerprint } => {
                 !self.blocks.contains_fingerprint(issuer, group_id, fingerprint)
@@ -378,6 +383,10 @@ impl Tables {
 
     pub fn is_group_imported(&self, group_id: GroupId) -> bool {
         self.imported_groups.contains(&group_id)
+    }
+
+    pub fn get_lineages(&self) -> &BTreeMap<GroupId, (LineageId, u8)> {
+        &self.lineages
     }
 
     pub fn is_key_imported(&self) -> bool {

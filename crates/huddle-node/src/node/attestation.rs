@@ -18,7 +18,7 @@ impl Node {
         let Some(identity) = group.read(|engine, _| engine.get_vendor_identity())? else {
             return match challenge {
                 Some(_) => Err(EngineError::PermissionDenied { role: "vendor's staff" }.into()),
-                None => group.update(Engine::export_statement),
+                None => self.export_kitty_statement(group),
             };
         };
         // The blocks are read first, so that a stall which the statement does not list has inherited them.

@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 
+use huddle_ledger::LogSuffix;
 use huddle_ledger::merkle::{self, Subtrees};
 use huddle_types::{Hash, InclusionProof, LogRecord, Position};
 
 use super::chunk::{CHUNK_LENGTH, CHUNK_LEVEL};
-use crate::{Result, Store, StoreError, Table};
+use crate::{Direction, Result, Store, StoreError, Table};
 
 /// By [`Node::to_key`].
 const NODES: Table<u64, Hash> = Table::new("store.log_nodes");
@@ -131,6 +132,14 @@ impl Store {
     /// Returns the Merkle root of the first `length` records, unless `length` lies inside a gap or beyond the log.
     pub fn compute_log_root(&self, length: u64) -> Result<Option<Hash>> {
         Ok(self.find_peaks(length)?.map(|peaks| merkle::fold_peaks(&peaks).unwrap_or(Hash::ZERO)))
+    }
+
+    /// Returns up to `limit` consecutive records that end the log of `length` records, unless its last ones lie in a gap.
+    pub fn read_log_suffix(&self, length: u64, limit: usize) -> Result<Option<LogSuffix>> {
+        let records = self.read_log(length, Direction::Descending, limit)?;
+        let Some(&(start, _)) = records.last().filter(|_| length <= self.get_log_length()) else { return Ok(None) };
+        let records = records.into_iter().rev().map(|(_, record)| record).collect();
+        Ok(self.read_subtrees(0..start)?.map(|prefix| LogSuffix { prefix, records }))
     }
 
     /// Returns the proof of the record at `position` in the tree of the first `length` records, unless a node of it

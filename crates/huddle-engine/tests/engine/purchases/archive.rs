@@ -1,6 +1,7 @@
 //! Archived accounts, and the requests that wait for them or for a proof.
 
 mod blocks;
+mod debts;
 
 use std::ops::Range;
 use std::time::Duration;

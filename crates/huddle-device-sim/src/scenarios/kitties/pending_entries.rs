@@ -1,0 +1,156 @@
+//! An acknowledged request is counted, or is listed with its reason, and never keeps later ones from the other members.
+
+use std::time::Duration;
+
+use huddle_engine::{Phase, Request, SubmissionState};
+use huddle_node::Group;
+
+use super::{ANN, BEN, CLEO, DEV, EVE, KITTY, form_kitty};
+use crate::actions::membership::join_group_as;
+use crate::scenarios::TIMEOUT;
+use crate::setup::add_user;
+use crate::world::World;
+
+/// Long enough to detect a missing quorum and to exchange the pending entries.
+const EXCHANGE_TIME: Duration = Duration::from_secs(30);
+
+/// Only Ann and Ben of five hear each other.
+fn lose_quorum() -> World {
+    let mut world = form_kitty(5);
+    world.set_partition(&[ANN, BEN], Some(1));
+    world
+}
+
+/// Ben goes home, and the other members meet Ann.
+fn revive_without_ben(world: &mut World) {
+    world.stop_device(world.users[BEN].device);
+    world.set_partition(&[ANN], None);
+    world.advance_time(TIMEOUT);
+}
+
+/// Bug 2301.
+#[test]
+fn dissolution_follows_the_pending_expenses_that_its_sender_holds() {
+    let mut world = lose_quorum();
+    for index in 0..4 {
+        world.submit_split(BEN, KITTY, &format!("meal{index}"), 500, &[ANN, BEN, CLEO, DEV, EVE]);
+        world.advance_time(EXCHANGE_TIME);
+    }
+    assert_eq!(world.read_net(ANN, BEN), (1600, true));
+    world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+    revive_without_ben(&mut world);
+    assert_eq!(world.run_on_group(CLEO, KITTY, Group::get_status).phase, Phase::Dissolved);
+    assert_eq!(world.read_net(CLEO, BEN), (1600, false));
+}
+
+/// Bug 2302.
+#[test]
+fn request_that_cannot_be_judged_is_listed_and_delays_no_later_one() {
+    let build_refund = |position| Request::Refund { position, amount: None, reference: String::new() };
+    for mistake in [Request::PayRequest { position: 1 }, build_refund(1), build_refund(9999)] {
+        let mut world = lose_quorum();
+        world.submit_split(ANN, KITTY, "coffee", 2, &[ANN, CLEO]);
+        world.advance_time(EXCHANGE_TIME);
+        world.submit_request(BEN, KITTY, "mistake", mistake.clone());
+        world.submit_split(BEN, KITTY, "taxi", 200, &[ANN, BEN]);
+        world.advance_time(EXCHANGE_TIME);
+        assert_eq!(world.read_net(ANN, BEN), (100, true), "{mistake:?}");
+        let entries = world.read_debts(BEN, KITTY).provisional_entries;
+        assert_eq!(entries.iter().filter(|entry| entry.expected_rejection.is_some()).count(), 1, "{mistake:?}");
+        revive_without_ben(&mut world);
+        assert_eq!(world.read_net(CLEO, BEN), (100, false), "{mistake:?}");
+    }
+}
+
+/// Bug 2303.
+#[test]
+fn split_among_all_is_exchanged_during_an_unanswered_join_with_its_final_shares() {
+    let mut world = lose_quorum();
+    let fay = add_user(&mut world, None);
+    world.set_partition(&[fay], Some(1));
+    let invite = world.run_on_group(ANN, KITTY, Group::create_invite);
+    world.run_on_node(fay, |node| node.join_group(&invite, "Fay"));
+    world.advance_time(EXCHANGE_TIME);
+    world.stop_device(world.users[fay].device);
+    world.submit_request(BEN, KITTY, "dinner", Request::SplitAmongAll { total: 600, reference: String::new() });
+    world.submit_split(BEN, KITTY, "taxi", 20, &[ANN, BEN]);
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(510, true); 2]);
+    // She has asked for a vote, which a quorum without Ben then needs.
+    world.start_device(world.users[fay].device, None);
+    world.set_partition(&[fay], None);
+    revive_without_ben(&mut world);
+    assert_eq!([BEN, fay].map(|user| world.read_net(CLEO, user)), [(510, false), (-100, false)]);
+}
+
+/// Bug 2313.
+#[test]
+fn expense_behind_a_pending_rejoin_counts_and_is_entered_again() {
+    let mut world = form_kitty(5);
+    world.run_on_group(EVE, KITTY, Group::leave);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[ANN, EVE], Some(1));
+    let invite = world.run_on_group(ANN, KITTY, Group::create_invite);
+    world.run_on_node(EVE, |node| node.join_group(&invite, "Eve"));
+    world.advance_time(EXCHANGE_TIME);
+    world.submit_split(EVE, KITTY, "taxi", 120, &[ANN, EVE]);
+    assert_eq!(world.read_net(EVE, EVE), (60, true));
+    let continuation = world.continue_kitty(ANN, KITTY);
+    join_group_as(&mut world, EVE, continuation).unwrap();
+    world.advance_time(EXCHANGE_TIME);
+    world.continue_kitty(EVE, KITTY);
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!(world.read_net(ANN, EVE), (60, true));
+}
+
+/// Bug 2314.
+#[test]
+fn two_pending_deposits_to_one_member_are_exchanged_and_entered_again() {
+    let mut world = lose_quorum();
+    for amount in [20, 30] {
+        let request = Request::Deposit { account: world.users[BEN].key, amount };
+        world.submit_request(ANN, KITTY, &format!("cash{amount}"), request);
+    }
+    assert_eq!(world.read_net(ANN, BEN), (50, true));
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!(world.read_net(BEN, BEN), (50, true));
+    world.continue_kitty(ANN, KITTY);
+    assert_eq!(world.read_debts(ANN, KITTY).carried_entries.len(), 2);
+    world.set_partition(&[ANN, BEN], None);
+    assert_eq!(world.wait_for_submission(ANN, KITTY, "cash30").state, SubmissionState::Applied);
+    assert_eq!(world.read_net(ANN, BEN).0, 50);
+}
+
+/// Bug 2326.
+#[test]
+fn pending_entry_that_was_shown_survives_a_crash() {
+    let mut world = lose_quorum();
+    for count in 1..=6 {
+        world.set_partition(&[BEN], Some(1));
+        let request = Request::Transfer { payee: world.users[BEN].key, amount: 1, reference: String::new() };
+        world.submit_request(ANN, KITTY, &format!("pay{count}"), request);
+        let deadline = world.scheduler.get_time() + TIMEOUT;
+        while world.read_net(BEN, BEN).0 < count {
+            assert!(world.scheduler.get_time() < deadline);
+            world.advance_time(Duration::from_millis(10));
+        }
+        world.set_partition(&[BEN], Some(2));
+        world.restart_device(BEN);
+        assert_eq!(world.read_net(BEN, BEN), (count, true));
+    }
+}
+
+/// Bug 2321.
+#[test]
+fn expense_that_a_dissolution_has_ended_stays_listed() {
+    let mut world = form_kitty(5);
+    world.set_partition(&[CLEO], Some(1));
+    world.submit_split(CLEO, KITTY, "firewood", 40, &[ANN, CLEO]);
+    world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[CLEO], None);
+    assert_eq!(world.wait_for_submission(CLEO, KITTY, "firewood").state, SubmissionState::Failed);
+    let entries = world.read_debts(CLEO, KITTY).omitted_entries;
+    let rows = Vec::from_iter(entries.iter().map(|entry| (entry.amount, entry.expected_rejection.as_deref())));
+    assert_eq!(rows, [(Some(40), Some("dissolved"))]);
+}
