@@ -241,3 +241,42 @@ async fn unicast_backfills_over_a_path_with_the_minimum_ipv6_mtu() {
     ben.join_group(&invite).await;
     wait_until(async || ben.run_json("status").await["missing_entry_count"] == 0).await;
 }
+
+/// Bug 2149.
+#[tokio::test]
+async fn returning_unicast_customer_finds_a_till_at_a_new_address() {
+    let site = Site::create().await;
+    let [till, customer] = &site.start_devices(["unicast"; 2]).await;
+    let key_path = site.directory.path().join("issuer.key");
+    let run_issuer = async |arguments: &str| {
+        let mut command = Command::new(PROGRAM);
+        command.arg("issuer").args(arguments.split(' ')).arg("--key").arg(&key_path);
+        CommandOutput::capture(&mut command).await.expect_text(0).trim().to_owned()
+    };
+    CommandOutput::capture(Command::new(PROGRAM).args(["issuer", "create-key"]).arg(&key_path)).await.expect_text(0);
+    till.run_json(&format!("stall open {}", run_issuer("vendor Tacos").await)).await;
+    customer.run_json(&format!("ticket add {}", run_issuer("ticket 50").await)).await;
+    let code = till.run_json("invite --stall").await["invite"].as_str().unwrap().to_owned();
+    customer.run_json(&format!("buy {code} 1")).await;
+    till.set_address("wlan0", "192.0.2.77").await;
+    customer.run_json(&format!("buy {code} 1 --timeout 80")).await;
+}
+
+/// Bug 2152.
+#[tokio::test]
+async fn multicast_on_one_interface_receives_nothing_from_another() {
+    let site = Site::create().await;
+    let mut host = site.create_device("Ann").await;
+    site.attach_device(&host, "wlan0", "wifi", "192.0.2.1").await;
+    site.attach_device(&host, "eth0", "uplink", "198.51.100.1").await;
+    host.start_node("multicast:239.255.72.85:7285@192.0.2.1").await;
+    let (invite, _founder) = (host.create_group().await, host.process.take());
+    for (name, address, expected_status) in [("Ben", "198.51.100.1", 4), ("Cleo", "192.0.2.1", 0)] {
+        host.data_directory = site.directory.path().join(name);
+        host.start_node(&format!("multicast:239.255.72.85:7285@{address}")).await;
+        let timeout_s = if expected_status == 0 { 80 } else { 5 };
+        host.run_command(&format!("join {invite} --name {name} --timeout {timeout_s}"))
+            .await
+            .expect_text(expected_status);
+    }
+}

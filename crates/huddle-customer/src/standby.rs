@@ -2,8 +2,11 @@
 //!
 //! **A standby sends nothing unless a customer's `Hello` goes unanswered, or its caller asks.** Its verdict only decides where
 //! an unsigned purchase is offered, so a wrong one changes no result.
+//!
+//! Anyone can replay a frame. So an overheard answer only saves the first probe for the customer whom it answers, and nothing
+//! but an answer to the present probes, or a new block, shows that the till runs.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
@@ -16,7 +19,7 @@ use crate::frame::{Frame, Part, Query, SessionName};
 use crate::seal::{Session, StallSecret, seal_value, unseal_value};
 
 /// A customer repeats its `Hello` at this interval, and so does a standby. A standby does not back off: its estimate of the load
-/// can be minutes old (bug 1424), and any answer of a busy till ends its probes.
+/// can be minutes old (bug 1424), and any block of a busy till ends its probes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// On a broadcast medium, a standby overhears an answer to one of the customer's first three attempts, and sends no probe.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(450);
@@ -31,6 +34,8 @@ const FIRST_REDIRECT_REPETITION_COUNT: u32 = 8;
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_millis(100);
 /// Further customers get their redirect after a retry.
 const MAX_WAITING_COUNT: usize = 64;
+/// No customer asks twice in one query, so these parts mark the probes of staff.
+const PROBE_PARTS: [Part; 2] = [Part::Hello, Part::Hello];
 const ASSUMED_DELIVERY_RATIO: f64 = 0.8;
 
 /// What a [`Standby`] knows of the till.
@@ -54,6 +59,8 @@ pub struct StandbyConfig {
     pub vendor_seed: KeySeed,
     /// This device's key.
     pub key: PublicKey,
+    /// Unpredictable, and different at every start.
+    pub seed: [u8; 32],
     /// How datagrams reach the customers.
     pub medium: Medium,
     /// The size of the largest datagram that the transport carries.
@@ -82,8 +89,12 @@ struct RepeatedRedirect {
 pub struct Standby {
     link: CustomerLink,
     secret: StallSecret,
-    /// Equal on all staff, so that none takes another's probe for a customer.
-    probe: Frame,
+    /// The seed of the next `probe_session`.
+    seed: Hash,
+    /// That of the probes since the last answer.
+    probe_session: Option<Session>,
+    /// The session and the round of each waiting customer's latest `Hello`, until the till is heard to answer it.
+    unanswered_hellos: BTreeMap<PeerId, (Session, u8)>,
     invite_key: Hash,
     key: PublicKey,
     medium: Medium,
@@ -105,14 +116,11 @@ impl Standby {
     /// Creates a standby without a rank.
     pub fn new(now: Instant, config: StandbyConfig) -> Result<Self, LinkError> {
         let secret = StallSecret::from_group_key(&config.group_key);
-        let probe_seed = Hash::compute("huddle/probe-session", &config.vendor_seed).0;
-        let session =
-            Session::initiate(&secret.get_exchange_key(), probe_seed).expect("the key is derived from a hash");
-        let (first_voter, roster, trusted_epoch, round, opened) = Default::default();
-        let query = Query { first_voter, roster, trusted_epoch, round, opened, parts: vec![Part::Hello] };
         Ok(Self {
             link: CustomerLink::new(&config.group, config.max_payload_bytes, now.0 as u8)?,
-            probe: session.seal_query(&query, false),
+            seed: Hash(config.seed),
+            probe_session: None,
+            unanswered_hellos: BTreeMap::new(),
             invite_key: Hash::compute("huddle/failover-invite", &config.vendor_seed),
             key: config.key,
             medium: config.medium,
@@ -159,27 +167,67 @@ impl Standby {
 
     fn clear_suspicion(&mut self) {
         (self.is_silent, self.suspicion, self.waiting_customers, self.repeated_redirect) = Default::default();
+        (self.probe_session, self.unanswered_hellos) = Default::default();
+    }
+
+    /// Records that this device has executed a further block of the stall.
+    pub fn handle_block(&mut self) {
+        self.clear_suspicion();
+    }
+
+    fn handle_open(&mut self, now: Instant, ciphertexts: &[Vec<u8>]) {
+        let has_answer = |session: &Session, round| {
+            ciphertexts.iter().any(|ciphertext| session.unseal_open(ciphertext).is_some_and(|open| open.round == round))
+        };
+        if self.probe_session.as_ref().is_some_and(|session| has_answer(session, 0)) {
+            return self.clear_suspicion();
+        }
+        let answered = self.unanswered_hellos.extract_if(.., |_, (session, round)| has_answer(session, *round));
+        if answered.map(|(peer, _)| self.waiting_customers.remove(&peer)).count() == 0 {
+            return;
+        }
+        if self.is_silent {
+            self.suspicion = Some((now, 0));
+        } else if self.unanswered_hellos.is_empty() && self.probe_session.is_none() {
+            self.clear_suspicion();
+        }
+    }
+
+    fn send_probe(&mut self) {
+        let session = self.probe_session.get_or_insert_with(|| {
+            self.seed = Hash::compute("huddle/probe-session", &self.seed);
+            Session::initiate(&self.secret.get_exchange_key(), self.seed.0).expect("the key is derived from a hash")
+        });
+        let (first_voter, roster, trusted_epoch, round, opened) = Default::default();
+        let query = Query { first_voter, roster, trusted_epoch, round, opened, parts: PROBE_PARTS.to_vec() };
+        let frame = session.seal_query(&query, false);
+        self.send_frame(Destination::Broadcast, &frame);
     }
 
     /// Processes any datagram that the device hears.
     pub fn handle_datagram(&mut self, now: Instant, peer: PeerId, datagram: &[u8]) {
         let CustomerInput::Frame(frame) = self.link.handle_datagram(now, peer, datagram) else { return };
         match codec::decode(&frame) {
-            Ok(Frame::Open { .. } | Frame::Share(_)) => self.clear_suspicion(),
+            Ok(Frame::Open { ciphertexts, .. }) => self.handle_open(now, &ciphertexts),
             Ok(Frame::Invite(ciphertext)) => {
                 let invite = unseal_value(&self.invite_key, &ciphertext).filter(|(key, _)| self.key == *key);
                 self.outputs.extend(invite.map(|(_, invite)| StandbyOutput::Invite(invite)));
             }
-            Ok(frame) if frame == self.probe || self.rank.is_none() => {}
+            Ok(_) if self.rank.is_none() => {}
             Ok(Frame::Query { session, ciphertext }) => self.handle_query(now, peer, session, &ciphertext),
-            Ok(Frame::Redirect(_)) | Err(_) => {}
+            Ok(Frame::Redirect(_) | Frame::Share(_)) | Err(_) => {}
         }
     }
 
     fn handle_query(&mut self, now: Instant, peer: PeerId, session: SessionName, ciphertext: &[u8]) {
-        if self.secret.unseal_query(session, ciphertext).is_some_and(|(_, query)| query.parts.contains(&Part::Hello)) {
+        let Some((session, query)) = self.secret.unseal_query(session, ciphertext) else { return };
+        if query.parts.contains(&Part::Hello) && query.parts != PROBE_PARTS {
             if self.waiting_customers.len() < MAX_WAITING_COUNT {
                 self.waiting_customers.insert(peer);
+            }
+            self.unanswered_hellos.insert(peer, (session, query.round));
+            if self.unanswered_hellos.len() > MAX_WAITING_COUNT {
+                self.unanswered_hellos.pop_first();
             }
             self.suspect_till(now + FIRST_PROBE_DELAY);
             self.request_redirect(now);
@@ -233,10 +281,10 @@ impl Standby {
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
         match self.suspicion.take_if(|(due_at, _)| *due_at <= now) {
             // Without a broadcast medium, only a probe shows that the till has returned.
-            Some(_) if self.is_silent => self.send_frame(Destination::Broadcast, &self.probe.clone()),
+            Some(_) if self.is_silent => self.send_probe(),
             Some((_, count)) if count < PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) => {
                 self.suspicion = Some((now + PROBE_INTERVAL, count + 1));
-                self.send_frame(Destination::Broadcast, &self.probe.clone());
+                self.send_probe();
             }
             Some(_) => {
                 (self.is_silent, self.repetition_count) = (true, FIRST_REDIRECT_REPETITION_COUNT);
@@ -262,6 +310,7 @@ mod tests {
     use huddle_types::SecretKey;
 
     use super::*;
+    use crate::frame::{Open, Service};
 
     fn create_standby(now: Instant) -> Standby {
         let config = StandbyConfig {
@@ -269,6 +318,7 @@ mod tests {
             group_key: GroupKey([2; 32]),
             vendor_seed: KeySeed([3; 32]),
             key: SecretKey::from_seed([4; 32]).get_public_key(),
+            seed: [6; 32],
             medium: Medium::Broadcast,
             max_payload_bytes: 1200,
         };
@@ -329,5 +379,57 @@ mod tests {
             while standby.poll_transmit(now).is_some() {}
         }
         assert_eq!((standby.get_till_state(), now - started_at), (TillState::Silent, PROBE_INTERVAL * PROBE_COUNT));
+    }
+
+    /// Bug 2147.
+    #[test]
+    fn replayed_answers_do_not_delay_the_verdict() {
+        let mut now = Instant::default();
+        let (mut standby, mut link) = (create_standby(now), CustomerLink::new(&GroupId([1; 32]), 1200, 0).unwrap());
+        let mut till_secret = StallSecret::from_group_key(&GroupKey([2; 32]));
+        let mut answer_query = |frame: &Frame| {
+            let Frame::Query { session, ciphertext } = frame else { panic!("expected a query, got {frame:?}") };
+            let (session, Query { round, .. }) = till_secret.unseal_query(*session, ciphertext).unwrap();
+            let open = Open {
+                round,
+                voter_index: 0,
+                voter_count: 1,
+                is_quorum_present: true,
+                service: Service::Available,
+                clock_s: 0,
+                expected_wait_ms: 0,
+                unknown_sales: Vec::new(),
+            };
+            Frame::Open { ciphertexts: vec![session.seal_open(&open)], roster: None }
+        };
+        let create_hello = |seed| {
+            let exchange_key = StallSecret::from_group_key(&GroupKey([2; 32])).get_exchange_key();
+            let (first_voter, roster, trusted_epoch, round, opened) = Default::default();
+            let query = Query { first_voter, roster, trusted_epoch, round, opened, parts: vec![Part::Hello] };
+            Session::initiate(&exchange_key, seed).unwrap().seal_query(&query, false)
+        };
+        standby.check_till(now);
+        let CustomerInput::Frame(probe) =
+            link.handle_datagram(now, PeerId(0), &standby.poll_transmit(now).unwrap().payload)
+        else {
+            panic!("the probe fits one datagram");
+        };
+        let hello = create_hello([7; 32]);
+        let recording = [answer_query(&codec::decode(&probe).unwrap()), hello.clone(), answer_query(&hello)];
+        let mut deliver_frame = |standby: &mut Standby, now, peer, frame: &Frame| {
+            standby.handle_datagram(now, PeerId(peer), &link.seal_frame(&codec::encode(frame), 1.0).unwrap()[0]);
+        };
+        for frames in [&recording[..1], &recording[1..]] {
+            frames.iter().for_each(|frame| deliver_frame(&mut standby, now, 1, frame));
+            assert_eq!((standby.get_till_state(), standby.poll_timeout()), (TillState::Answering, None));
+        }
+        deliver_frame(&mut standby, now, 2, &create_hello([8; 32]));
+        for _ in 0..=PROBE_COUNT {
+            recording.iter().for_each(|frame| deliver_frame(&mut standby, now, 1, frame));
+            now = standby.poll_timeout().expect("the replay has ended the probes");
+            while standby.poll_transmit(now).is_some() {}
+        }
+        recording.iter().for_each(|frame| deliver_frame(&mut standby, now, 1, frame));
+        assert_eq!(standby.get_till_state(), TillState::Silent);
     }
 }

@@ -15,6 +15,7 @@ use crate::node_view::NodeView;
 const RESUBMISSION_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a `Leave` waits for the blocks, of which a device can hold thousands.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(5);
+const VOTER_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// With less room in the ledger, unordered blocks may fill it first, so a draw waits until its own block has executed.
 const MIN_FREE_BLOCK_COUNT: usize = 256;
 
@@ -57,6 +58,7 @@ pub(crate) struct TicketBlocks {
     resubmit_at: Option<Instant>,
     /// When the `Leave` stops waiting for the blocks.
     leave_deadline: Option<Instant>,
+    next_voter_scan_at: Instant,
 }
 
 /// Returns the keys of the lost tickets that the device's accepted ones replace.
@@ -86,7 +88,25 @@ impl TicketBlocks {
         }
     }
 
+    /// Queues the block of each listed ticket on which a voter has drawn. A voter carries its own draws, so no other can
+    /// screen them. An idle engine runs each second, so this needs no timer.
+    fn queue_blocks_of_voters(&mut self, node: NodeView, store: &dyn TicketStore) {
+        let ledger = node.ledger;
+        if node.now < self.next_voter_scan_at || !store.has_block_list(&ledger.genesis().issuer) {
+            return;
+        }
+        self.next_voter_scan_at = node.now + VOTER_SCAN_INTERVAL;
+        let accounts = ledger.roster().voters.iter().filter_map(|voter| ledger.get_account(voter.account));
+        for key in accounts.flat_map(|account| &account.draws).map(|drawn| drawn.ticket.key) {
+            if !ledger.is_ticket_blocked(&key) && !self.contains_key(&key) {
+                let block = self.find_block(node, Some(store), &key).filter(|block| ledger.has_effect(block));
+                self.queue.extend(block.map(|block| (key, block)));
+            }
+        }
+    }
+
     pub fn submit_block(&mut self, context: &mut Context, ticket_store: Option<&dyn TicketStore>) {
+        ticket_store.into_iter().for_each(|store| self.queue_blocks_of_voters(context.node(), store));
         while let Some((key, item)) = self.queue.front()
             && (context.ledger.is_ticket_blocked(key)
                 || self.resubmit_at <= Some(context.now) && !context.ledger.has_effect(item))

@@ -175,6 +175,11 @@ impl DeviceStore {
         self.files.lock().iter_replicas().try_for_each(|replica| replica.write_rows(&[], Durability::Synced))
     }
 
+    /// Fails unless the export durably holds every row.
+    pub fn sync_export(&self) -> Result<()> {
+        self.files.lock().export.iter_mut().try_for_each(|export| export.write_rows(&[], Durability::Synced))
+    }
+
     /// Records the `fingerprints` of submissions in `group_id`.
     pub fn record_submissions(
         &self,

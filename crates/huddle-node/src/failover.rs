@@ -46,6 +46,8 @@ struct Watch {
     invite_interval: Duration,
     /// Whether any frame has arrived since the last invites.
     has_heard_frame: bool,
+    /// The length of the stall's log at the last refresh.
+    log_length: u64,
 }
 
 /// Lists the open accounts of the staff, by id.
@@ -90,7 +92,7 @@ fn has_replaced_own_stall(device: &Device, engine: &Engine, now: Instant) -> boo
 }
 
 impl Watch {
-    fn start(device: &Device, group: &Group, now: Instant) -> Option<Self> {
+    fn start(device: &Device, group: &Group, log_length: u64, now: Instant) -> Option<Self> {
         let read_keys = |engine: &Engine, _| Ok((engine.get_group_key(), engine.get_vendor_identity()?));
         let ((group_key, identity), properties) =
             (group.read(read_keys).ok()?, device.context.transport.get_properties());
@@ -99,6 +101,7 @@ impl Watch {
             group_key,
             vendor_seed: identity?.seed,
             key: device.context.secret_key.get_public_key(),
+            seed: device.context.environment.generate_seed(),
             medium: properties.medium,
             max_payload_bytes: properties.max_payload_bytes,
         };
@@ -107,6 +110,7 @@ impl Watch {
             next_invite_at: now,
             invite_interval: REFRESH_INTERVAL,
             has_heard_frame: false,
+            log_length,
         })
     }
 }
@@ -206,15 +210,25 @@ impl Failover {
             };
             let (rank, origin) = group.read(read_role).unwrap_or_default();
             own_stalls.extend(origin.map(|origin| (origin, group.get_id())));
-            ranks.extend(rank.map(|rank| (group.get_id(), (group, rank))));
+            let read_length = |group: &Group| group.read(|engine, _| Ok(engine.get_log_head().length)).unwrap_or(0);
+            ranks.extend(rank.map(|rank| (group.get_id(), (read_length(&group), group, rank))));
         }
         let mut state = self.state.lock();
         state.next_refresh_at = now + REFRESH_INTERVAL;
         if state.watches.extract_if(.., |group_id, _| !ranks.contains_key(group_id)).count() > 0 {
             self.changes.send_replace(());
         }
-        ranks.retain(|group_id, (_, rank)| {
-            state.watches.get_mut(group_id).map(|watch| watch.standby.set_rank(*rank)).is_none()
+        ranks.retain(|group_id, (log_length, _, rank)| {
+            let Some(watch) = state.watches.get_mut(group_id) else { return true };
+            let earlier_state = watch.standby.get_till_state();
+            watch.standby.set_rank(*rank);
+            if std::mem::replace(&mut watch.log_length, *log_length) < *log_length {
+                watch.standby.handle_block();
+            }
+            if watch.standby.get_till_state() != earlier_state {
+                self.changes.send_replace(());
+            }
+            false
         });
         for (origin, own_id) in own_stalls {
             if let Some(watch) = state.watches.get_mut(&origin).filter(|watch| watch.next_invite_at <= now) {
@@ -225,8 +239,8 @@ impl Failover {
         }
         // An engine must not be called under this lock, because a late timer runs within that call.
         drop(state);
-        for (group_id, (group, rank)) in ranks {
-            if let Some(watch) = Watch::start(device, &group, now)
+        for (group_id, (log_length, group, rank)) in ranks {
+            if let Some(watch) = Watch::start(device, &group, log_length, now)
                 && let Entry::Vacant(entry) = self.state.lock().watches.entry(group_id)
             {
                 entry.insert(watch).standby.set_rank(rank);

@@ -476,6 +476,9 @@ impl Group {
             if !addresses.is_empty() {
                 context.transport.store_addresses(discovery);
             }
+            if engine.get_phase() == Phase::Left && engine.get_own_stall_issuer().is_some() {
+                context.transport.refer_customers(discovery);
+            }
         }
     }
 

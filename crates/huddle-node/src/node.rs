@@ -109,6 +109,9 @@ impl Node {
             vendor_seed.map_or(Ok(()), |seed| engine.save_vendor_seed(now, seed)).map(|()| engine)
         };
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
+        if vendor_seed.is_some() {
+            self.device.commit_known_stall(&invite.genesis)?;
+        }
         self.replace_invite(&group, invite)?;
         if invite.secret.is_some() || group.read(|engine, _| Ok(engine.needs_rejoin()))? {
             let admission = self.create_admission(invite)?;
@@ -263,6 +266,17 @@ impl Node {
                 failed_group.iter().for_each(|group| _ = self.device.restart_group(group));
             })?;
         context.directory.install_new_store(group_id)?;
+        // This follows the installation, so that no crash leaves a known stall without a store.
+        if engine.get_own_stall_issuer().is_some()
+            && let Err(error) = self.device.commit_known_stall(engine.get_genesis())
+        {
+            drop(engine);
+            match &failed_group {
+                Some(group) => _ = self.device.restart_group(group),
+                None => context.directory.remove_group_files(group_id)?,
+            }
+            return Err(error);
+        }
 
         // Under the write lock, so that the timer thread finds the group when its first deadline fires.
         let mut groups = self.device.groups.write();

@@ -16,7 +16,8 @@ const RECLAIM_THRESHOLD_PERCENT: u64 = 80;
 pub(crate) fn enforce_quota(directory: &DataDirectory, mut groups: Vec<Group>, quota_bytes: u64) -> Result<()> {
     let threshold_bytes = quota_bytes / 100 * RECLAIM_THRESHOLD_PERCENT;
     let mut used_bytes = directory.measure_used_bytes()?;
-    let has_takings = |engine: &Engine, _| Ok(engine.is_or_was_stall_staff());
+    let has_takings =
+        |engine: &Engine, _| Ok(engine.get_genesis().accepts_sale_requests() && engine.is_or_was_stall_staff());
     groups.retain(|group| !group.read(has_takings).unwrap_or(true));
     groups.sort_by_cached_key(|group| {
         fs::metadata(directory.get_path(group.get_id(), GroupFile::Store)).map_or(0, |metadata| metadata.len())

@@ -11,10 +11,11 @@ use huddle_types::{Genesis, GroupId};
 
 use super::Device;
 use crate::context::Context;
-use crate::device_store::{Durability, Row};
+use crate::device_store::{Durability, Row, StallRecord};
 use crate::directory::GroupFile;
 use crate::error::Error;
 use crate::group::Group;
+use crate::known_stalls::KnownStalls;
 
 /// Minimum time between periodic quota checks. They run after an engine's timer, so they cause no wake-up.
 const QUOTA_CHECK_INTERVAL: Duration = Duration::from_secs(30);
@@ -94,11 +95,25 @@ fn record_moved_archive(context: &Context, genesis: &Genesis) -> Result<(), Erro
     if is_moved { context.store.merge_rows([Row::MovedArchive(group_id)], Durability::Synced) } else { Ok(()) }
 }
 
+/// Durably records that this device is of the staff of the stall of `genesis`, if that has a vendor identity. It must precede
+/// the device's first frame there, or a restore could make its statements omit a stall with sales.
+fn commit_known_stall(context: &Context, genesis: &Genesis) -> Result<(), Error> {
+    let Some(record) = StallRecord::from_genesis(genesis, &context.secret_key.get_public_key()) else { return Ok(()) };
+    let group_id = genesis.compute_group_id();
+    if KnownStalls::read(&context.store, record.vendor).get_record(group_id).is_some() {
+        return Ok(());
+    }
+    context.store.commit_new_rows([Row::Stall(group_id, Box::new(record))], Durability::Synced)
+}
+
 fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError> {
     let store = Store::open_file(&context.directory.get_path(group_id, GroupFile::Store))?;
     record_moved_archive(context, store.get_identity().ok_or(StoreError::Uninitialized)?.0)?;
     let store = add_counter(context, group_id, store)?;
     let engine = Engine::open(context.create_engine_config(), store, context.environment.read_monotonic())?;
+    if engine.get_own_stall_issuer().is_some() && !engine.has_ended() {
+        commit_known_stall(context, engine.get_genesis())?;
+    }
     // An earlier release or another device may have accepted these submissions.
     let fingerprints = engine.list_submission_fingerprints().map_err(Error::from);
     if let Err(error) =
@@ -110,6 +125,11 @@ fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError
 }
 
 impl Device {
+    /// See [`commit_known_stall`].
+    pub(crate) fn commit_known_stall(&self, genesis: &Genesis) -> Result<(), Error> {
+        commit_known_stall(&self.context, genesis)
+    }
+
     /// Starts `group`, which is not running, from its store.
     pub(crate) fn restart_group(&self, group: &Group) -> Result<(), OpenError> {
         let result = catch_unwind(AssertUnwindSafe(|| open_engine(&self.context, group.get_id())))

@@ -174,10 +174,25 @@ impl Group {
 
     /// Starts closing the account, after its pending submissions. At a visited stall it withdraws the purchases that are
     /// not signed, and lets the device pay at the vendor's other stalls although signed ones may still be paid.
+    ///
+    /// Staff also leave the stall's failover stalls, which they have opened or joined without a call.
     pub fn leave(&self) -> Result<()> {
         self.dispatch_command(Engine::leave, || {
             self.0.context.customer.end_visit(&self.0.context, self.0.id, VisitState::Left)
-        })
+        })?;
+        let Ok(vendor @ Some(_)) =
+            self.read(|engine, _| Ok(engine.get_own_stall_issuer().and(engine.get_vendor_key())))
+        else {
+            return Ok(());
+        };
+        let is_own_failover = |engine: &Engine, _| {
+            let is_failover = engine.get_genesis().get_failover_origin() == Some(self.0.id);
+            Ok(is_failover && engine.get_own_stall_issuer().is_some() && !engine.has_ended())
+        };
+        let stalls = self.0.context.stalls.list_running_stalls(self.0.id, vendor).into_iter();
+        stalls
+            .filter(|stall| stall.read(is_own_failover).unwrap_or(false))
+            .try_for_each(|stall| stall.update(Engine::leave))
     }
 
     fn dispatch_command(

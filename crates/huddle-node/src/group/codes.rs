@@ -42,8 +42,13 @@ impl Group {
         self.create_order_code(amount, true)
     }
 
-    /// Like [`Self::create_payment_code`], with a price of `amount` and the reference by which to recognize its payment.
+    /// Like [`Self::create_payment_code`], with a price of `amount` and the reference by which to recognize its payment. After
+    /// an idle period, one of several voters first waits up to 3 s for a block.
     pub fn create_order_code(&self, amount: u64, is_with_ledger: bool) -> Result<PriceCodeView> {
+        if self.update(|engine, now| Ok(engine.refresh_block_clock(now)))? {
+            // Without a quorum, the block is ordered once that returns.
+            let _ = self.block_on(self.wait_for_barrier());
+        }
         let price = self.update(|engine, _| engine.create_price(amount))?;
         let reference = price.reference.to_string();
         Ok(PriceCodeView { code: self.build_payment_code(Some(price), is_with_ledger)?.to_string(), reference })

@@ -6,7 +6,7 @@ use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId, TicketStore
 use huddle_types::{GroupId, Instant};
 
 use super::Node;
-use crate::device_store::Durability;
+use crate::device_store::{Durability, Row, StallEnd};
 use crate::error::{Error, PathContext, Result};
 
 /// What the user has agreed to lose.
@@ -88,6 +88,12 @@ impl Node {
         self.device.proof_carrier.lock().scan_device(&self.list_groups(), &self.device.context);
         let fingerprints = group.read(|engine, _| engine.list_submission_fingerprints()).unwrap_or_default();
         let store = &self.device.context.store;
+        // The next write stores it. Without it, a standby would take the missing store for one that a restore has removed.
+        let is_vendor_staff =
+            |engine: &Engine, _| Ok(engine.get_vendor_key().is_some() && engine.get_own_stall_issuer().is_some());
+        if group.read(is_vendor_staff).unwrap_or(false) && store.lock_tables().get_stall_end(group_id).is_none() {
+            store.stage_rows([Row::StallEnd(group_id, StallEnd::Left)]);
+        }
         let save_statement =
             || statement.iter().try_for_each(|view| self.device.context.tickets.save_evidence(&group_id, &view.file));
         let record_submissions =

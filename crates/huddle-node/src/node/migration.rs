@@ -47,6 +47,8 @@ impl Node {
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group
     /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
     pub fn retire_device(&self) -> Result<()> {
+        // The new device gets only the export.
+        self.device.context.store.sync_export()?;
         self.list_groups().iter().map(|group| group.update(Engine::retire_store)).fold(Ok(()), Result::and)
     }
 }

@@ -119,6 +119,10 @@ pub trait Transport: Send + Sync {
     /// Lets customers reach this device in the stall `group_id`, until its discovery stops.
     fn accept_customers(&self, _group_id: GroupId) {}
 
+    /// Gives customers the stored addresses of a stall whose staff this device has left, because printed codes may name only
+    /// this device. It sends nothing unasked, and ends when the group's discovery starts or stops.
+    fn refer_customers(&self, _discovery: Discovery<'_>) {}
+
     /// Starts reaching the staff of the stall `group_id` as a customer, who lacks the group key. `addresses` are from its code.
     fn start_visit(&self, _group_id: GroupId, _addresses: &[SocketAddr]) {}
 

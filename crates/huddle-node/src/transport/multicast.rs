@@ -97,9 +97,14 @@ impl Sender {
     }
 }
 
-fn open_receiver(group: SocketAddrV4, senders: &[Sender]) -> io::Result<Arc<Socket>> {
+fn open_receiver(group: SocketAddrV4, selection: &Selection, senders: &[Sender]) -> io::Result<Arc<Socket>> {
     let socket = create_udp_socket(group.into())?;
     socket.set_reuse_address(true)?;
+    // By default, Linux passes the datagrams of every interface on which any socket of the host has joined the group.
+    #[cfg(target_os = "linux")]
+    socket.set_multicast_all_v4(*selection == Selection::Automatic)?;
+    #[cfg(not(target_os = "linux"))]
+    let _ = selection;
     socket.bind(&group.into())?;
     for sender in senders {
         // Other systems than Linux need the receiver's own membership.
@@ -134,7 +139,7 @@ impl Sockets {
                 // The other nodes of this host get one copy.
                 sender.socket.set_multicast_loop_v4(index == 0)?;
             }
-            self.receiver = open_receiver(self.group, &self.senders)?;
+            self.receiver = open_receiver(self.group, &self.selection, &self.senders)?;
             self.is_receiver_stale = false;
             let addresses: Vec<_> = self.senders.iter().map(|sender| sender.local_address.ip()).collect();
             tracing::info!(?addresses, "selected the multicast interfaces");
@@ -151,7 +156,7 @@ impl MulticastTransport {
     /// Succeeds without a network. An unspecified `interface` selects every LAN.
     pub fn open(group: SocketAddrV4, interface: Ipv4Addr, bitrate_bps: Option<NonZeroU64>) -> io::Result<Self> {
         let selection = if interface.is_unspecified() { Selection::Automatic } else { Selection::Address(interface) };
-        let receiver = open_receiver(group, &[])?;
+        let receiver = open_receiver(group, &selection, &[])?;
         let mut sockets = Sockets { group, selection, receiver, is_receiver_stale: true, senders: Vec::new() };
         sockets.refresh()?;
         if matches!(sockets.selection, Selection::Address(_)) {

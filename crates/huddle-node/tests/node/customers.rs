@@ -758,3 +758,17 @@ async fn customer_on_unicast_finds_the_voters_that_joined_after_the_code_was_mad
     complete_purchase(customer, &code, "second", 5).await;
     assert_eq!(customer.node.get_group(stall.get_id()).unwrap().get_status().unwrap().voter_count, 4);
 }
+
+/// Bug 2150.
+#[tokio::test]
+async fn former_till_on_unicast_refers_customers_to_its_successor() {
+    let [till, successor, customer] = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
+    let stall = till.node.open_stall(&issue_vendor_identity()).unwrap();
+    let code = stall.create_payment_code(false).unwrap();
+    crate::stalls::hand_over_vote(&stall, &join_staff(&successor, &stall).await).await;
+    wait_until(|| stall.read(|engine, _| Ok(engine.get_phase() == Phase::Left && !engine.is_radio_on())).unwrap())
+        .await;
+    customer.node.add_ticket(issue_ticket(0)).unwrap();
+    customer.node.pay_code(&code, "", "lunch".parse().unwrap(), 1, String::new(), PurchaseOptions::default()).unwrap();
+    wait_until_applied(&customer, &code, "lunch").await;
+}

@@ -34,6 +34,13 @@ impl World {
         statement.get_known_stalls().unwrap().stalls.iter().map(Genesis::compute_group_id).collect()
     }
 
+    fn restart_with_repaired_disk(&mut self, user: UserId) {
+        let device = self.users[user].device;
+        self.stop_device(device);
+        self.set_disk_fault(device, None);
+        self.start_device(device, None);
+    }
+
     fn pay_printed_code(&self, user: UserId, id: &str) -> huddle_node::Result<SubmissionView> {
         let code = self.groups[STALL].customer_code.clone().unwrap().into();
         let options = PurchaseOptions::default();
@@ -98,6 +105,38 @@ fn purchase_whose_sync_failed_is_not_paid_beside_its_second_attempt() {
     world.restart_device(customer);
     world.advance_time(TIMEOUT);
     assert_eq!(world.run_on_group(TILL, STALL, Group::get_balance).final_balance, 100);
+}
+
+/// Bug 2134.
+#[test]
+fn stall_does_not_open_before_the_device_store_has_recorded_it() {
+    for fault in DEVICE_STORE_FAULTS {
+        let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+        let first_id = world.groups[STALL].id;
+        world.set_disk_fault(world.users[TILL].device, Some(fault));
+        assert!(world.try_on_node(TILL, |node| node.reopen_stall(&node.get_group(first_id)?)).is_err(), "{fault:?}");
+        assert_eq!(world.count_groups(TILL), 1, "{fault:?}");
+        world.set_disk_fault(world.users[TILL].device, None);
+        world.save_backup(TILL);
+        let next_id = world.reopen_first_stall(TILL).get_id();
+        world.restore_backup(TILL);
+        let other_ids =
+            Vec::from_iter(world.list_attested_stalls(TILL, first_id).into_iter().filter(|&id| id != first_id));
+        assert_eq!(other_ids, [next_id], "{fault:?}");
+    }
+}
+
+/// Bug 2134.
+#[test]
+fn staff_do_not_join_before_the_device_store_has_recorded_the_stall() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    add_user(&mut world, Some(0));
+    world.set_disk_fault(world.users[STANDBY].device, Some(DiskFault::Full(FileScope::DeviceStore)));
+    assert_eq!(join_group_as(&mut world, STANDBY, STALL), None);
+    assert_eq!(world.count_groups(STANDBY), 0);
+    world.restart_with_repaired_disk(STANDBY);
+    join_group_as(&mut world, STANDBY, STALL).unwrap();
+    world.expect_within_timeout(|world| world.get_phase(STANDBY) == Phase::Following);
 }
 
 /// Bug 2135.

@@ -131,3 +131,15 @@ fn standby_whose_join_of_a_failover_stall_is_never_answered_opens_its_own() {
     assert_ne!(world.fail_over(), failover_id);
     assert_eq!(world.find_phase(SECOND_STANDBY, failover_id), Some(Phase::Joining));
 }
+
+/// Bug 2129.
+#[test]
+fn standby_that_leaves_a_stall_hands_its_failover_stall_over() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    let failover_id = world.fail_over();
+    world.start_device(world.users[TILL].device, None);
+    world.expect_phase(TILL, failover_id, Phase::Following);
+    world.run_on_group(STANDBY, STALL, Group::leave);
+    world.expect_phase(STANDBY, failover_id, Phase::Left);
+    world.expect_phase(TILL, failover_id, Phase::Voting);
+}

@@ -1,7 +1,7 @@
 //! The addresses of a stall's customers, which do not hold the group key.
 //!
 //! A customer runs the members' handshake under a key that the stall's code gives. Its address gets only the frames that
-//! are sent to it alone, and only after it has echoed a cookie. It is never probed, listed to others or stored.
+//! are sent to it alone, and only after it has echoed a cookie. It is never probed unasked, listed to others or stored.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -14,6 +14,27 @@ use crate::transport::socket::{Socket, compute_peer_id};
 
 /// A further customer replaces the one that echoed first. A purchase starts with a new handshake.
 const MAX_CUSTOMERS: usize = 4096;
+
+/// Marks a probe of staff, so that two of their tables never probe each other in turn.
+const STAFF_INSTANCE: u64 = 0;
+
+/// Answers the customers of a stall that this device has left with the addresses of its other members.
+pub(super) struct Referral {
+    cipher: DiscoveryCipher,
+    addresses: Vec<SocketAddr>,
+}
+
+impl Referral {
+    pub fn new(group_id: GroupId, addresses: Vec<SocketAddr>) -> Self {
+        Self { cipher: DiscoveryCipher::for_customers(group_id), addresses }
+    }
+
+    pub fn handle_discovery(&self, socket: &Socket, source: SocketAddr, sealed_message: &[u8]) {
+        if let Some(Message::Probe { cookie, .. }) = self.cipher.open_message(sealed_message) {
+            self.cipher.send_message(socket, source, &Message::Reply { cookie, peers: self.addresses.clone() });
+        }
+    }
+}
 
 pub(super) struct CustomerTable {
     cipher: DiscoveryCipher,
@@ -41,9 +62,11 @@ impl CustomerTable {
             u64::from_le_bytes(Hash::compute("huddle unicast cookie", &(self.cookie_key, source)).truncate());
         let peer = compute_peer_id(source);
         match message {
-            Message::Probe { cookie, .. } => {
-                if !self.addresses.contains_key(&peer) {
-                    self.cipher.send_message(socket, source, &Message::Probe { instance: 0, cookie: expected_cookie });
+            Message::Probe { instance, cookie } => {
+                // A customer learns this address only from a probe, and forgets it between its purchases.
+                if instance != STAFF_INSTANCE {
+                    let probe = Message::Probe { instance: STAFF_INSTANCE, cookie: expected_cookie };
+                    self.cipher.send_message(socket, source, &probe);
                 }
                 self.cipher.send_message(
                     socket,

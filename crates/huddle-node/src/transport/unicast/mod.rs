@@ -13,7 +13,7 @@ use huddle_types::{GroupId, Medium, Transmit};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
-use self::customers::CustomerTable;
+use self::customers::{CustomerTable, Referral};
 use self::network::Network;
 use self::peers::PROBE_INTERVAL;
 use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
@@ -34,6 +34,8 @@ pub(super) struct UnicastTransport {
     networks: Mutex<BTreeMap<GroupId, Network>>,
     /// The stalls that this device is paying as a customer.
     visits: Mutex<BTreeMap<GroupId, Network>>,
+    /// The stalls whose staff this device has left.
+    referrals: Mutex<BTreeMap<GroupId, Referral>>,
     local_address: SocketAddr,
     /// The external interfaces on which the socket is reachable, if `local_address` is unspecified.
     interfaces: Mutex<Vec<Interface>>,
@@ -43,7 +45,8 @@ impl UnicastTransport {
     pub fn open(address: SocketAddr) -> io::Result<Self> {
         let socket = Socket::bind(address)?;
         let (local_address, networks, interfaces) = (socket.get_local_address()?, Mutex::default(), Mutex::default());
-        let transport = Self { socket, networks, visits: Mutex::default(), local_address, interfaces };
+        let transport =
+            Self { socket, networks, visits: Mutex::default(), referrals: Mutex::default(), local_address, interfaces };
         transport.refresh_interfaces()?;
         Ok(transport)
     }
@@ -97,6 +100,7 @@ impl UnicastTransport {
             }
             [DISCOVERY_PREFIX, message @ ..] => {
                 self.update_networks(|network| network.handle_discovery(&self.socket, source, message));
+                self.referrals.lock().values().for_each(|each| each.handle_discovery(&self.socket, source, message));
             }
             _ => tracing::debug!(%source, "dropped a datagram with an unknown prefix"),
         }
@@ -154,6 +158,7 @@ impl Transport for UnicastTransport {
     }
 
     fn start_discovery(&self, discovery: Discovery<'_>) {
+        self.referrals.lock().remove(&discovery.group_id);
         let mut networks = self.networks.lock();
         let network = networks.entry(discovery.group_id).or_insert_with(|| Network::load(discovery));
         network.add_addresses(discovery.addresses);
@@ -162,6 +167,7 @@ impl Transport for UnicastTransport {
     }
 
     fn stop_discovery(&self, group_id: GroupId) {
+        self.referrals.lock().remove(&group_id);
         if let Some(mut network) = self.networks.lock().remove(&group_id) {
             network.update_cache();
         }
@@ -171,6 +177,11 @@ impl Transport for UnicastTransport {
         if let Some(network) = self.networks.lock().get_mut(&group_id) {
             network.customers.get_or_insert_with(|| CustomerTable::new(group_id));
         }
+    }
+
+    fn refer_customers(&self, discovery: Discovery<'_>) {
+        let addresses = Network::load(discovery).peers.select_recent_addresses();
+        self.referrals.lock().insert(discovery.group_id, Referral::new(discovery.group_id, addresses));
     }
 
     fn start_visit(&self, group_id: GroupId, addresses: &[SocketAddr]) {

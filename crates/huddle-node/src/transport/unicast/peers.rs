@@ -255,6 +255,11 @@ impl PeerTable {
         senders.iter().chain(others).map(|&(_, address)| address).collect()
     }
 
+    /// Selects the most recently used addresses, as many as one reply holds.
+    pub fn select_recent_addresses(&self) -> Vec<SocketAddr> {
+        self.list_by_last_use(|_| true).into_iter().rev().take(MAX_LISTED_PEERS).collect()
+    }
+
     /// Returns the index of this tick in the present sweep and the sweep's length, if the group is stalled.
     fn get_sweep_position(&self) -> Option<(u64, u64)> {
         let tick_count = self.ticks_since_stall?;
