@@ -5,6 +5,7 @@ mod confirmations;
 mod conflicts;
 mod departures;
 mod devices;
+mod dropped_items;
 mod fixture;
 mod gaps;
 mod handover;

@@ -4,8 +4,9 @@ mod outages;
 
 use std::time::Duration;
 
-use huddle_engine::{AccountLabel, EntryView, PageQuery, Phase, Request};
+use huddle_engine::{AccountLabel, Engine, EntryView, PageQuery, Phase, Request};
 use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
+use huddle_store::MemoryDisk;
 use huddle_types::{BearerTicket, Currency, DirectVerifier, Hash, KeySeed, PurchaseTag, SaleRequest, SaleResult};
 
 use super::{Output, Stall, get_operator_key, issue_ticket};
@@ -136,4 +137,23 @@ fn staff_receipt_of_a_sale_verifies_before_and_after_a_checkpoint() {
         assert!(finding.contains("purchase of 4.50 EUR") && finding.contains("applied"), "{finding}");
         stall.run_for(Duration::from_secs(5));
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 2602")]
+fn printed_code_pays_after_fifty_changes_of_staff() {
+    let mut stall = Stall::open(4);
+    stall.complete_purchase(0, 450);
+    for index in 0..50 {
+        let network = &mut stall.network;
+        let invite = network.devices[index + 3].engine.create_invite(network.now).unwrap();
+        network.add_device(MemoryDisk::new(), |config, store, now| Engine::join(config, store, &invite, "", now));
+        network.wait_for_phase(index + 4, Phase::Voting);
+        network.devices[index].engine.leave(network.now).unwrap();
+        network.wait_for_phase(index, Phase::Left);
+    }
+    let request = stall.sign_request(&issue_ticket(1), 1, 0, 100);
+    stall.submit_request(&request);
+    stall.run_for(Duration::from_secs(30));
+    assert!(stall.outputs.iter().any(|output| matches!(output, Output::Answered { .. })), "bug 2602");
 }
