@@ -40,7 +40,7 @@ fn later_members_hold_the_whole_log_under_load_after_the_first_have_left() {
 }
 
 /// The gaps of a group's members at one time.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct GapSample {
     missing_count: u64,
     log_length: u64,
@@ -98,7 +98,9 @@ fn backfill_keeps_up_at_peak_load_on_every_seed() {
 #[test]
 #[should_panic(expected = "bug 120")]
 fn every_gap_closes_within_90_s_at_peak_load() {
-    for [earlier, later] in PEAK_LOAD_SAMPLES.iter().map(LazyLock::force) {
+    // Only some seeds show it, and each change of the protocol redraws them.
+    let samples = PEAK_LOAD_SAMPLES.iter().map(|samples| **samples);
+    for [earlier, later] in samples.chain((5..12).map(sample_gaps_at_peak_load)) {
         let is_closed = later.first_gap.is_none_or(|position| position >= earlier.log_length);
         assert!(is_closed, "bug 120: a gap of {earlier:?} remains in {later:?}");
     }

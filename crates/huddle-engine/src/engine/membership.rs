@@ -9,11 +9,23 @@ use rand::RngExt;
 use super::Engine;
 use crate::handover::Handover;
 use crate::membership::requests::{RequestOrigin, Target};
-use crate::membership::{JoinState, PhaseInputs, VoteSignals, requests};
+use crate::membership::{JoinState, PhaseInputs, ProbeInputs, VoteSignals, requests};
 use crate::message::Beacon;
 use crate::monitor::{Attendance, answer_ping, compute_quorum_shortfall};
 use crate::node_view::NodeView;
 use crate::{Error, Phase, Result, membership};
+
+macro_rules! build_probe_inputs {
+    ($engine:ident) => {
+        ProbeInputs {
+            order: &$engine.order,
+            consensus: &$engine.consensus,
+            freshness: &mut $engine.freshness,
+            period: $engine.gossip.get_period(),
+            is_chain_broken: $engine.watchdog.is_chain_broken(),
+        }
+    };
+}
 
 impl Engine {
     /// Signs a single-use invite. Only a host may call it.
@@ -214,6 +226,7 @@ impl Engine {
             && let Some(barrier) =
                 with_context!(self, |context| self.freshness.create_return_barrier(context, &self.outbox))
         {
+            self.membership.record_probe_entry(self.now, &barrier);
             self.queue_operation(barrier);
         }
         let signals = VoteSignals {
@@ -225,7 +238,9 @@ impl Engine {
             has_salted_entries: self.signer.has_salted_entries(),
             has_broadcast_entries: self.link.is_broadcast() && self.carry_schedule.get_attempt_count() > 0,
         };
-        if with_context!(self, |context| self.membership.check_resume(context, &mut self.outbox, &signals)) {
+        if with_context!(self, |context| {
+            self.membership.check_resume(context, &mut self.outbox, &signals, &mut build_probe_inputs!(self))
+        }) {
             let resume = self.prepare_resume();
             self.register_salted_entry(&resume);
             self.queue_operation(resume);
@@ -250,9 +265,15 @@ impl Engine {
             Some(Operation::Leave) if self.membership.must_await_joiner(self.node()) => {
                 self.set_outbox_retry(Some(self.now + self.gossip.get_period()));
             }
-            Some(operation) => self.queue_operation(operation),
-            None => {}
+            Some(operation) if self.check_departure() => self.queue_operation(operation),
+            _ => {}
         }
+    }
+
+    fn check_departure(&mut self) -> bool {
+        with_context!(self, |context| {
+            self.membership.check_departure(context, &mut self.outbox, &mut build_probe_inputs!(self))
+        })
     }
 
     fn needs_notice(&self) -> bool {

@@ -88,6 +88,7 @@ impl Engine {
         self.arrivals.skip_buffered_datagrams(self.now);
         if matches!(pause, Pause::Long) {
             self.increment_counter("long_pauses");
+            self.membership.reset_probes();
             with_context!(self, |context| self.freshness.expire_proof(context));
         }
         self.start_catch_up();
@@ -259,6 +260,7 @@ impl Engine {
             return Ok(());
         }
         self.freshness.record_ordered_entry(operation);
+        self.membership.record_ordered_entry(operation);
         with_context!(self, |context| self.signer.record_ordered_operation(context, position, operation))
     }
 
@@ -266,7 +268,10 @@ impl Engine {
         let ordered =
             with_context!(self, |context| self.signer.record_skipped_entries(context, &self.outbox, end_nonce));
         // The signer does not record the `Barrier` of a node that is already fresh.
-        ordered.iter().for_each(|operation| self.freshness.record_ordered_entry(operation));
+        for operation in &ordered {
+            self.freshness.record_ordered_entry(operation);
+            self.membership.record_ordered_entry(operation);
+        }
     }
 
     pub(super) fn has_lost_voter_id(&self) -> bool {

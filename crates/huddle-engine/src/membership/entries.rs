@@ -6,7 +6,7 @@ use huddle_gossip::Gossip;
 use huddle_types::{MAX_VOTERS, Operation};
 
 use super::requests::may_have_superseded_request;
-use super::{Membership, find_pending_operation};
+use super::{Membership, ProbeInputs, find_pending_operation};
 use crate::context::{Context, Effect};
 use crate::node_view::NodeView;
 use crate::outbox::{Outbox, SubmissionIndex};
@@ -66,7 +66,13 @@ pub(crate) fn needs_notice(node: NodeView) -> bool {
 
 impl Membership {
     /// Returns whether to sign a `Resume` now. If one is due later, it schedules another call.
-    pub fn check_resume(&mut self, context: &mut Context, outbox: &mut Outbox, signals: &VoteSignals) -> bool {
+    pub fn check_resume(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        signals: &VoteSignals,
+        probe_inputs: &mut ProbeInputs,
+    ) -> bool {
         let (node, gossip) = (context.node(), signals.gossip);
         // A `Leave` waits for earlier requests, and only a current node can refuse one.
         let must_become_current = !node.status.is_fresh && outbox.iter_unassigned().next().is_some();
@@ -85,13 +91,27 @@ impl Membership {
         let is_rate_limited = node.now < self.resume_retry_at
             && !signals.needs_salted_entry
             && node.own_account.is_some_and(|account| !node.ledger.is_resume_allowed(account));
-        if is_behind || is_rate_limited || !self.presence_check.check_voters_before_addition(context, outbox) {
+        if is_behind || is_rate_limited {
             context.push_effect(Effect::OutboxRetry(Some(context.now + gossip.get_period())));
             return false;
         }
-        self.presence_check.reset_addition();
-        self.resume_retry_at = context.now + RESUME_RETRY_INTERVAL;
-        true
+        // A sole voter orders an entry when it receives it, and this joiner has just received the ledger.
+        let is_joining_sole_voter = node.ledger.roster().voters.len() == 1
+            && matches!(find_pending_operation(node, outbox), Some(Operation::Join(_)));
+        let is_allowed = is_joining_sole_voter || self.resume_probe.check_quorum(context, outbox, probe_inputs);
+        if is_allowed {
+            self.resume_retry_at = context.now + RESUME_RETRY_INTERVAL;
+        }
+        is_allowed
+    }
+
+    /// Returns whether to sign the result of [`Self::find_departure`] now. Otherwise it schedules another call.
+    pub fn check_departure(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
+        let (node, roster) = (context.node(), context.ledger.roster());
+        let is_in_quorum = node.status.signing_voter.is_some() && !inputs.is_chain_broken;
+        // If the quorum is the whole roster, the certificate of the change shows that each remaining voter is present.
+        let needs_probe = is_in_quorum && roster.get_quorum() < roster.voters.len();
+        !needs_probe || self.departure_probe.check_quorum(context, outbox, inputs)
     }
 
     /// Returns the `Leave` or `Suspend` that the client has asked for, if it is the account's next entry. A `Leave` follows

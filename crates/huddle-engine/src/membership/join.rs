@@ -63,7 +63,9 @@ impl Membership {
         let must_reopen = !context.local.is_leaving || outbox.iter_unassigned().next().is_some();
         match if is_premature { Ok(()) } else { result } {
             Ok(()) if find_pending_operation(context.node(), outbox).is_none() => {
-                queue_operation(context.node(), outbox, Operation::Join(Box::new(join)));
+                let operation = Operation::Join(Box::new(join));
+                self.record_probe_entry(context.now, &operation);
+                queue_operation(context.node(), outbox, operation);
             }
             Ok(()) => {}
             // The ledger may precede a `Leave` from a store that was deleted since.

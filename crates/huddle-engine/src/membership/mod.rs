@@ -4,6 +4,7 @@ mod entries;
 mod join;
 mod phase;
 mod presence_check;
+mod quorum_probe;
 pub(crate) mod requests;
 
 use std::time::Duration;
@@ -14,6 +15,8 @@ pub(crate) use self::entries::{VoteSignals, needs_notice};
 pub(crate) use self::join::{JoinState, delete_fallback_invites, save_fallback_invite};
 pub(crate) use self::phase::{PhaseInputs, find_terminal_phase, is_cancelled_join};
 use self::presence_check::PresenceCheck;
+pub(crate) use self::quorum_probe::ProbeInputs;
+use self::quorum_probe::QuorumProbe;
 use crate::Phase;
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
@@ -32,6 +35,8 @@ pub(crate) struct Membership {
     resume_retry_at: Instant,
     sleep_deadline: Option<Instant>,
     presence_check: PresenceCheck,
+    resume_probe: QuorumProbe,
+    departure_probe: QuorumProbe,
     /// Present while a node that has left fetches later entries, such as refunds.
     refresh_deadline: Option<Instant>,
     /// Whether a wake has started such a fetch.
@@ -53,6 +58,8 @@ impl Default for Membership {
             resume_retry_at: Instant::default(),
             sleep_deadline: None,
             presence_check: PresenceCheck::default(),
+            resume_probe: QuorumProbe::default(),
+            departure_probe: QuorumProbe::default(),
             refresh_deadline: None,
             is_refreshed: false,
             was_ready: false,
@@ -82,9 +89,25 @@ impl Membership {
 
     /// Ends the request to sleep. If the node is asleep, returns whether it could submit entries before.
     pub fn end_sleep(&mut self) -> Option<bool> {
-        self.sleep_deadline = None;
-        self.presence_check.reset_addition();
+        if self.sleep_deadline.take().is_some() {
+            self.reset_probes();
+        }
         (self.phase == Phase::Asleep).then_some(self.was_ready)
+    }
+
+    /// Discards the running probes of the quorum, because this node has slept or was paused since their start.
+    pub fn reset_probes(&mut self) {
+        (self.resume_probe, self.departure_probe) = Default::default();
+    }
+
+    /// Uses `operation`, a `Join` or a `Barrier` that was queued at `now`, as the probe for the next `Resume`.
+    pub fn record_probe_entry(&mut self, now: Instant, operation: &Operation) {
+        self.resume_probe.start_with_entry(now, operation.clone());
+    }
+
+    /// Records that `operation` of this node's account is ordered.
+    pub fn record_ordered_entry(&mut self, operation: &Operation) {
+        self.resume_probe.record_ordered_entry(operation);
     }
 
     /// Starts fetching the entries since the leave, and returns true, if this node has left and is not fetching them.

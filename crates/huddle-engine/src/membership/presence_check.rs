@@ -1,16 +1,13 @@
-//! Postpones a `Resume` or `Leave` in a roster of one or two, where the ledger does not check which voters are present.
+//! Postpones a `Leave` from a small roster for the members whose `Resume` waits for its [probe](super::quorum_probe).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_ledger::Ledger;
-use huddle_types::{AccountId, EntryRecord, Instant, LogRecord, Operation, RecordBody};
-use rand::RngExt;
+use huddle_types::{AccountId, EntryRecord, Genesis, Instant, LogRecord, Operation, RecordBody};
 
-use super::{Membership, queue_operation};
-use crate::context::Context;
+use super::Membership;
 use crate::node_view::NodeView;
-use crate::outbox::Outbox;
 
 /// A leaver waits for a joiner's `Resume` until both spans have passed. They equal the time and the
 /// blocks that the ledger allows a new voter for its first event.
@@ -19,43 +16,8 @@ const JOINER_TIMEOUT_PERIOD_COUNT: u32 = 20;
 
 #[derive(Default)]
 pub(super) struct PresenceCheck {
-    /// Whether a `Join` or `Barrier` has been pending since the `Resume` became due.
-    has_addition_probe: bool,
     /// The accounts with a recent `Join` or `Barrier` and no `Resume` since, and when this node stops waiting for each.
     joiner_deadlines: BTreeMap<AccountId, Instant>,
-}
-
-fn is_addition_checked_by_ledger(ledger: &Ledger) -> bool {
-    ledger.roster().voters.len() > 2
-}
-
-impl PresenceCheck {
-    /// Makes the next `Resume` need another check.
-    pub fn reset_addition(&mut self) {
-        self.has_addition_probe = false;
-    }
-
-    /// Returns whether this node may ask for an additional voter id, and wakes the group to find out.
-    ///
-    /// A roster of two depends on the voter that it adds, so it must not order the request after an outage, when this node
-    /// may be gone.
-    pub fn check_voters_before_addition(&mut self, context: &mut Context, outbox: &mut Outbox) -> bool {
-        let roster = context.ledger.roster();
-        if is_addition_checked_by_ledger(context.ledger)
-            || roster.voters.len() == 1
-            || roster.find_voter_by_key(&context.key).is_some()
-        {
-            return true;
-        }
-        let is_probe = |operation: &Operation| matches!(operation, Operation::Join(_) | Operation::Barrier { .. });
-        let is_probe_pending = outbox.iter_operations(context.node().get_final_nonce()).any(is_probe);
-        let had_probe = std::mem::replace(&mut self.has_addition_probe, true);
-        if !is_probe_pending && !had_probe {
-            let barrier = Operation::Barrier { salt: context.rng.random() };
-            queue_operation(context.node(), outbox, barrier);
-        }
-        had_probe && !is_probe_pending
-    }
 }
 
 impl Membership {
@@ -92,7 +54,7 @@ impl Membership {
                 && (ledger.get_account(id))
                     .is_some_and(|account| account.is_open() && !ledger.is_nonvoting_staff(&account.key))
         };
-        !is_addition_checked_by_ledger(ledger)
+        ledger.roster().voters.len() <= Genesis::DEFAULT_MIN_VOTERS.into()
             && ledger.roster().find_voter_by_key(&key).is_some()
             && self.presence_check.joiner_deadlines.iter().any(is_expected)
     }

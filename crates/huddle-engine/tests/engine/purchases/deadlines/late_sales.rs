@@ -80,13 +80,30 @@ impl Stall {
         !was_shown.contains(&true)
     }
 
+    /// Returns a stall of four voters in which an event carries the lunch, and the full disks of the two that cannot order it.
+    ///
+    /// The customer selects its carrier at random, and the lunch lapses if that has a full disk. Each barrier redraws it.
+    fn carry_lunch_beside_full_disks(seller: Option<usize>) -> (Self, [MemoryDisk; 2]) {
+        let try_barrier_count = |barrier_count| {
+            let mut stall = Self::open_idle(4);
+            for _ in 0..barrier_count {
+                stall.network.devices[stall.customer].engine.request_barrier(stall.network.now);
+                stall.network.run_for(Duration::from_secs(30));
+            }
+            let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
+            disks.iter().for_each(|disk| disk.set_full(true));
+            stall.sign_lunch(seller);
+            stall.network.run_for(Duration::from_secs(2));
+            let events = stall.network.devices[0].engine.list_recent_events(usize::MAX);
+            stall.network.run_for(Duration::from_secs(88));
+            events.iter().any(|event| event.entry_count > 0 && !event.is_ordered).then_some((stall, disks))
+        };
+        (0..16).find_map(try_barrier_count).expect("no voter with a writable disk has carried the lunch")
+    }
+
     /// Returns a stall of four voters that has just stored a late payment, of the price code of `seller` if that is given.
     fn delay_lunch(seller: Option<usize>) -> Self {
-        let mut stall = Self::open_idle(4);
-        let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
-        disks.iter().for_each(|disk| disk.set_full(true));
-        stall.sign_lunch(seller);
-        stall.network.run_for(Duration::from_secs(90));
+        let (mut stall, disks) = Self::carry_lunch_beside_full_disks(seller);
         disks.iter().for_each(|disk| disk.set_full(false));
         assert_eq!(stall.wait_for_result("lunch"), "applied");
         stall.network.run_for(Duration::from_secs(10));
@@ -179,11 +196,7 @@ fn purchase_whose_commit_a_crash_of_the_till_interrupts_lapses_or_is_late() {
 #[test]
 fn purchase_is_late_if_voters_with_full_disks_answer_its_clock_query() {
     for seller in [None, Some(0)] {
-        let mut stall = Stall::open_idle(4);
-        let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
-        disks.iter().for_each(|disk| disk.set_full(true));
-        stall.sign_lunch(seller);
-        stall.network.run_for(Duration::from_secs(90));
+        let (mut stall, disks) = Stall::carry_lunch_beside_full_disks(seller);
         assert_eq!(stall.get_takings(), 500);
         assert!(stall.check_late_sale_rule(seller, |_| disks.iter().for_each(|disk| disk.set_full(false)), ""));
     }
@@ -236,12 +249,15 @@ fn staff_device_without_a_vote_that_crashes_after_showing_a_sale_judges_it_by_th
 #[test]
 fn sale_whose_display_a_crash_interrupts_is_marked_as_such_only_if_it_was_stored_in_time() {
     for is_timely in [true, false] {
-        let mut stall = Stall::open_idle(4);
-        let disks = [2, 3].map(|index| stall.network.devices[index].disk.store.clone());
-        disks.iter().for_each(|disk| disk.set_full(!is_timely));
-        stall.sign_lunch(Some(0));
-        stall.network.run_for(Duration::from_secs(if is_timely { 0 } else { 90 }));
-        disks.iter().for_each(|disk| disk.set_full(false));
+        let mut stall = if is_timely {
+            let mut stall = Stall::open_idle(4);
+            stall.sign_lunch(Some(0));
+            stall
+        } else {
+            let (stall, disks) = Stall::carry_lunch_beside_full_disks(Some(0));
+            disks.iter().for_each(|disk| disk.set_full(false));
+            stall
+        };
         while stall.find_lunch(0).is_none() {
             stall.network.run_for(Duration::from_millis(5));
         }

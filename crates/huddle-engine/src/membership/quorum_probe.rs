@@ -1,0 +1,119 @@
+//! Postpones an entry that changes the roster until a quorum has just ordered something that this node signed.
+//!
+//! The ledger infers presence from the order. An entry that was signed without a quorum is ordered after the outage, together
+//! with the last events of voters that may be gone by then, and so would make the next roster depend on absent members.
+
+use std::time::Duration;
+
+use huddle_consensus::Consensus;
+use huddle_types::{EventId, Instant, Operation};
+use rand::RngExt;
+
+use super::queue_operation;
+use crate::context::{Context, Effect};
+use crate::freshness::{Freshness, check_event_ordered, find_next_event};
+use crate::node_view::NodeView;
+use crate::order_state::OrderState;
+use crate::outbox::Outbox;
+
+/// A node that learns later that its probe was ordered may have missed an outage since. Each such probe doubles the timeout.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// From this size on, a roster that loses all but a quorum still exceeds the default `min_voters`.
+const MIN_LARGE_VOTER_COUNT: usize = 7;
+
+/// What a probe needs from the other components.
+pub(crate) struct ProbeInputs<'a> {
+    pub order: &'a OrderState,
+    pub consensus: &'a Consensus,
+    pub freshness: &'a mut Freshness,
+    pub period: Duration,
+    /// Whether the group orders without this voter's events.
+    pub is_chain_broken: bool,
+}
+
+enum Target {
+    Event(EventId),
+    /// A `Join` or a `Barrier` of this run.
+    PendingEntry(Operation),
+    OrderedEntry,
+}
+
+#[derive(Default)]
+pub(super) struct QuorumProbe {
+    /// What the running probe waits for, and when it started.
+    running: Option<(Target, Instant)>,
+    backoff_exponent: u32,
+}
+
+fn is_probe_entry(operation: &Operation) -> bool {
+    matches!(operation, Operation::Join(_) | Operation::Barrier { .. })
+}
+
+/// The ledger adds a voter to a large roster only if the others are a quorum. The probe need only show that the roster is large.
+fn is_large_roster_addition(NodeView { ledger, key, .. }: NodeView) -> bool {
+    ledger.roster().voters.len() >= MIN_LARGE_VOTER_COUNT && ledger.roster().find_voter_by_key(&key).is_none()
+}
+
+impl QuorumProbe {
+    /// Uses `operation`, a `Join` or a `Barrier` that was queued at `now`, as the probe.
+    pub fn start_with_entry(&mut self, now: Instant, operation: Operation) {
+        self.running = Some((Target::PendingEntry(operation), now));
+    }
+
+    /// Records that `operation` of this node's account is ordered.
+    pub fn record_ordered_entry(&mut self, operation: &Operation) {
+        if let Some((target, _)) = &mut self.running
+            && matches!(target, Target::PendingEntry(entry) if entry == operation)
+        {
+            *target = Target::OrderedEntry;
+        }
+    }
+
+    /// Returns whether a probe was ordered before its timeout, and consumes it. Otherwise it starts or continues one, and
+    /// schedules another call.
+    pub fn check_quorum(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
+        if context.status.is_fresh && is_large_roster_addition(context.node()) {
+            *self = Self::default();
+            return true;
+        }
+        let next_event = find_next_event(context.node()).filter(|_| !inputs.is_chain_broken);
+        let has_pending_entry = outbox.iter_operations(context.node().get_final_nonce()).any(is_probe_entry);
+        self.running.take_if(|(target, _)| match target {
+            Target::Event(id) => next_event.is_none_or(|next| next.voter != id.voter),
+            Target::PendingEntry(_) => !has_pending_entry,
+            Target::OrderedEntry => false,
+        });
+        let mut is_ordered = |target: &Target| match *target {
+            Target::Event(id) => check_event_ordered(context, inputs.order, inputs.consensus, id),
+            Target::PendingEntry(_) => false,
+            Target::OrderedEntry => true,
+        };
+        if let Some((_, started_at)) = self.running.take_if(|(target, _)| is_ordered(target)) {
+            if is_large_roster_addition(context.node())
+                || context.now - started_at <= PROBE_TIMEOUT * (1 << self.backoff_exponent)
+            {
+                self.backoff_exponent = 0;
+                return true;
+            }
+            self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);
+        }
+        match next_event {
+            _ if self.running.is_some() => {}
+            Some(id) => {
+                self.running = Some((Target::Event(id), context.now));
+                check_event_ordered(context, inputs.order, inputs.consensus, id);
+            }
+            // An entry of unknown age proves nothing, and further ones would accumulate behind it.
+            None if has_pending_entry => {}
+            None => {
+                let barrier = Operation::Barrier { salt: context.rng.random() };
+                inputs.freshness.record_salted_entry(barrier.clone());
+                self.start_with_entry(context.now, barrier.clone());
+                queue_operation(context.node(), outbox, barrier);
+            }
+        }
+        context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.period)));
+        false
+    }
+}

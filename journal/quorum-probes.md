@@ -1,0 +1,31 @@
+# Probing the quorum before a roster change
+
+## Problem
+
+The planner reads presence from the order: a `Resume`, or an event after a notice. Both can be signed without a quorum and ordered long after their signer has gone.
+Bugs 2401 to 2404 each stopped a group whose members were in range. No simulation showed it, because each ended by bringing every device back.
+
+The device simulation now also ends with only a quorum of the roster (`scenarios/rosters.rs`). Before the fix its five directed cases stalled on 34 of 44 seeds, and its
+random sequences stalled too.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Sign `Resume`, `Suspend` and `Leave` only just after an own event or entry was ordered | **Chosen.** No seed stalls. It needs no ledger rule, so it protects running groups. |
+| A version-6 rule that counts only voters heard since the request | Not built. It protects only new groups, and an old event can be ordered at any height, so it would need a signed checkpoint per change as evidence. |
+| Withhold the signature of a change whose roster is not heard | Not built. A pending checkpoint cannot be cancelled, so one absent joiner would block all checkpoints. |
+| Probe only for `Resume` | Not built. Bug 2403 needs no `Resume`, and a delayed `Resume` no longer cancels a `Suspend` that was signed in a minority. |
+
+## Failed attempts
+
+- **A timeout of 3 s at every roster size.** Slow groups repeated their probes. Thirty members formed over six hops on 1 of 12 seeds, where the test requires 4, and 3 of 37
+  runs without gossip repair did not converge. On two seeds of `camp`, the worst arrival p99 rose from 8.7 to 10.6 s.
+- **A timeout of 10 s, and none for additions to ten voters.** Six hops formed, but 2 of the 37 runs did not converge: voters that were suspended while they watched took
+  too long to return. A current node outside a roster of seven or more now needs no probe, because the ledger sizes that addition by the voters that it has heard.
+
+## Costs and limits
+
+- A wake, a sleep or a leave takes one more ordering, and a member without a vote adds a `Barrier` to the log.
+- Without a quorum, a leave stays on its device. If that device never meets a quorum, its account stays open.
+- A member that vanishes between its probe and the certificate can still be one that the next roster needs.
