@@ -74,7 +74,9 @@ fn reserve_files(data_directory: &Path) {
 fn create_private_file(path: &Path, content: &str) -> io::Result<NamedTempFile> {
     let reserved_path = TempPath::try_from_path(path.with_extension(RESERVED_EXTENSION))?;
     let mut new_file = NamedTempFile::new_in(path.with_file_name("."))?;
-    let Err(error) = new_file.write_all(content.as_bytes()) else { return Ok(new_file) };
+    // The sync allocates the block that a later run on a full disk reuses. After a power loss the file would be empty.
+    let result = new_file.write_all(content.as_bytes()).and_then(|()| new_file.as_file().sync_all());
+    let Err(error) = result else { return Ok(new_file) };
     // It is overwritten in place, because a store that awaits space could take the blocks that a removal frees.
     let mut file = File::options().write(true).open(&reserved_path).map_err(|_| error)?;
     file.set_permissions(Permissions::from_mode(0o600))?;

@@ -96,6 +96,18 @@ pub struct EvidenceQuery {
 pub struct StatementQuery {
     /// The operator's `huddle-challenge:...`, which a vendor's staff sign into the file.
     pub challenge: Option<String>,
+    /// Whether the caller may not save the file. Otherwise the statement counts as saved, and staff can delete the stall.
+    pub is_preview: bool,
+}
+
+/// The fields of a `StatementView` whose file the user has saved.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SavedStatement {
+    /// Its `log_length`.
+    pub log_length: u64,
+    /// The sum of its `missing_sale_count` and its `missing_account_count`.
+    pub missing_count: u64,
 }
 
 /// Options of a continuation.
@@ -270,8 +282,24 @@ impl GroupClient {
 
     /// Like [`Self::export_statement`]. The file also signs the operator's `challenge`, if there is one.
     pub async fn answer_challenge(&self, challenge: Option<Challenge>) -> Result<StatementView> {
-        let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()) };
+        self.fetch_statement(challenge, false).await
+    }
+
+    /// Like [`Self::answer_challenge`], but the statement counts as saved only after [`Self::record_saved_statement`].
+    pub async fn preview_statement(&self, challenge: Option<Challenge>) -> Result<StatementView> {
+        self.fetch_statement(challenge, true).await
+    }
+
+    async fn fetch_statement(&self, challenge: Option<Challenge>, is_preview: bool) -> Result<StatementView> {
+        let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()), is_preview };
         fetch_json(self.build_request(Method::GET, "/statement").query(&query)).await
+    }
+
+    /// Records that the user has saved the file of `view`, so that staff can delete the stall.
+    pub async fn record_saved_statement(&self, view: &StatementView) -> Result<()> {
+        let missing_count = view.missing_sale_count + view.missing_account_count;
+        let saved = SavedStatement { log_length: view.log_length, missing_count };
+        send_request(self.build_request(Method::PUT, "/saved-statement").json(&saved)).await.map(drop)
     }
 
     /// Returns the receipt file of the entry at `position`.

@@ -20,6 +20,13 @@ const MAX_REQUEST_BYTES: u32 = 1 << 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CallId(SessionId, u32);
 
+impl CallId {
+    /// Returns whether both calls belong to one visit of one collector.
+    pub fn has_same_session(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
 /// A request that the device must answer with [`Server::complete_call`].
 pub struct Call {
     /// The argument of that call.

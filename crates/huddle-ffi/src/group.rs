@@ -207,9 +207,9 @@ impl HuddleGroup {
         self.0.export_receipt(position).map_err(convert_error)
     }
 
-    /// Returns the statement of every final entry. It needs no quorum.
+    /// Returns the statement of every final entry. It needs no quorum. It counts as saved, so staff can then delete a stall.
     pub fn export_statement(&self) -> Result<StatementView> {
-        self.update_engine(Engine::export_statement)
+        self.update_engine(Engine::export_statement).inspect(|view| self.0.record_saved_statement(view))
     }
 
     /// Gives notice of sleep to this group only, for example on walking away from a stall.

@@ -63,6 +63,8 @@ pub struct Device {
     lineage_schedule: Mutex<lineages::LineageSchedule>,
     /// `None` until a collector is heard.
     collection_server: Mutex<Option<huddle_collector::Server>>,
+    /// At most one per stall.
+    sent_statements: Mutex<Vec<collection::SentStatement>>,
 }
 
 impl Device {
@@ -115,6 +117,7 @@ impl Device {
             is_open: Mutex::new(true),
             lineage_schedule: Mutex::default(),
             collection_server: Mutex::default(),
+            sent_statements: Mutex::default(),
             stall_opening_lock: Mutex::default(),
             groups_awaiting_space: Mutex::default(),
             next_maintenance: Mutex::new(Some(Instant::default())),

@@ -17,7 +17,7 @@ pub(crate) mod tests;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use huddle_engine::FailureStore;
@@ -28,14 +28,18 @@ use rustix::io::Errno;
 
 pub(crate) use self::replica::Durability;
 use self::replica::Replica;
-pub(crate) use self::tables::{Row, StallEnd, StallRecord, SubmissionFingerprint, Tables, TicketRecord};
-use crate::directory::create_private_file;
+pub(crate) use self::tables::{
+    Row, StallEnd, StallRecord, StatementExtent, SubmissionFingerprint, Tables, TicketRecord,
+};
+use crate::directory::{create_private_file, write_private_file};
 use crate::error::{PathContext, Result};
 
 pub(crate) const STORE_FILE_NAME: &str = "device.redb";
 pub(crate) const EXPORT_FILE_NAME: &str = "device-export.redb";
 /// Releases 0.2 to 0.4 lock the same file before they use the tickets.
 const LOCK_FILE_NAME: &str = "tickets.lock";
+/// Marks the state directory of a retired device. It is no row, because it must not move with the export.
+const RETIRED_FILE_NAME: &str = "retired";
 pub(crate) const TICKET_REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 
 pub(crate) struct DeviceStore {
@@ -43,6 +47,7 @@ pub(crate) struct DeviceStore {
     files: Mutex<Files>,
     /// Never held during a write, so that no engine waits for a sync to read it.
     tables: Mutex<Tables>,
+    retired_path: PathBuf,
 }
 
 struct Files {
@@ -92,6 +97,7 @@ impl DeviceStore {
         remove_common_rows(&mut rows, &mut exported_rows);
         let mut exported_tables = Tables::from_rows(&exported_rows);
         let imported_rows = tables.import_rows(exported_rows);
+        let has_moved_here = !imported_rows.is_empty();
         if let Ok(primary) = &mut primary {
             primary.queue_rows(&imported_rows);
             rows.extend(imported_rows);
@@ -102,7 +108,26 @@ impl DeviceStore {
         if let Err(error) = files.write_replicas(&[], Durability::Synced) {
             tracing::warn!(%error, "failed to write the device store");
         }
-        Self { files: Mutex::new(files), tables: Mutex::new(tables) }
+        let retired_path = state_directory.join(RETIRED_FILE_NAME);
+        let store = Self { files: Mutex::new(files), tables: Mutex::new(tables), retired_path };
+        if has_moved_here && let Err(error) = store.set_retired(false) {
+            tracing::warn!(%error, "failed to end the retirement of this device");
+        }
+        store
+    }
+
+    /// Returns whether the data directory may have moved to another device since it last ran here.
+    pub fn is_retired(&self) -> bool {
+        self.retired_path.try_exists().unwrap_or(true)
+    }
+
+    /// Sets [`Self::is_retired`]. Only a retirement is synced.
+    pub fn set_retired(&self, is_retired: bool) -> Result<()> {
+        match (self.is_retired(), is_retired) {
+            (false, true) => write_private_file(&self.retired_path, &[]),
+            (true, false) => std::fs::remove_file(&self.retired_path).with_path(&self.retired_path),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses all later writes, and lets another node open the store.

@@ -71,6 +71,11 @@ pub enum Error {
     )]
     UnconfirmedCopy,
     #[error(
+        "no statement that was saved from this device holds all of the stall's sales, and the vendor may be paid only from \
+         this copy; save the statement to a file, or confirm the loss of the last copy"
+    )]
+    UnsavedSales,
+    #[error(
         "deleting the group discards this device's history, receipts and statement; save what you need, then confirm"
     )]
     GroupHasRecords,
@@ -100,7 +105,7 @@ impl Error {
             Self::CustomerOnly => "customer_only",
             Self::PurchasesOfOtherDevice => "log_unavailable",
             Self::GroupActive | Self::LeaverNeeded => "group_active",
-            Self::UnconfirmedCopy => "unconfirmed_copy",
+            Self::UnconfirmedCopy | Self::UnsavedSales => "unconfirmed_copy",
             Self::GroupHasRecords => "group_has_records",
             Self::QuotaExceeded { .. } => "quota_exceeded",
         }
@@ -121,6 +126,7 @@ impl Error {
             | Self::GroupActive
             | Self::LeaverNeeded
             | Self::UnconfirmedCopy
+            | Self::UnsavedSales
             | Self::GroupHasRecords
             | Self::QuotaExceeded { .. } => ErrorClass::Conflict,
             _ => ErrorClass::Internal,

@@ -4,7 +4,9 @@ mod batch_meter;
 mod calls;
 mod codes;
 mod history;
+mod takings;
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,14 +14,16 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use huddle_engine::{Engine, Notification, Phase, Request, SubmissionId, SubmissionView};
+use huddle_store::StoreError;
 use huddle_types::{GroupId, Instant, Item, PublicKey};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
 use self::batch_meter::BatchMeter;
+pub(crate) use self::takings::{has_sale_from, is_closed};
 use crate::context::Context;
 use crate::device::Frame;
-use crate::device_store::Durability;
+use crate::device_store::{Durability, Row};
 use crate::directory::GroupFile;
 use crate::environment::Worker;
 use crate::error::{Error, Result};
@@ -267,14 +271,15 @@ impl Group {
         }
         // A purchase's id is durable before the engine can send it. Any other would cost each payment a second sync.
         let durability = if purchase_guard.is_some() { Durability::Synced } else { Durability::Unsynced };
-        self.update(|engine, now| {
-            engine.queue_submission_by_name(now, id.clone(), request.clone(), names)?;
+        let record_id = || {
             let [id_hash, ..] = Engine::compute_submission_fingerprints(id.clone(), request.clone());
-            if let Err(error) = self.0.context.store.record_submissions(self.0.id, [id_hash], durability) {
-                tracing::debug!(%error, "failed to record a submission's id");
-            }
-            Ok(())
-        })
+            let result = context.store.commit_new_rows([Row::Submission(self.0.id, id_hash)], durability);
+            result.map_err(|error| match error {
+                Error::File { cause, .. } if cause.kind() == ErrorKind::StorageFull => StoreError::DiskFull.into(),
+                error => huddle_engine::Error::Storage(error.to_string()),
+            })
+        };
+        self.update(|engine, now| engine.queue_recorded_submission(now, id.clone(), request.clone(), names, record_id))
     }
 
     /// See [`Engine::supersede_purchases`]. A group that is not running cannot be left, so it holds no purchase back.

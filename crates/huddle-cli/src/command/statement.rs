@@ -59,12 +59,15 @@ impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let balance = fetch_balance(&group, self.timeout).await?;
-        let export_statement = async || group.client.answer_challenge(self.challenge).await;
+        let export_statement = async || group.client.preview_statement(self.challenge).await;
         let view = self.timeout.poll_request(export_statement, |_| true).await?;
         if let Some(path) = &self.output_file
             && let Some(copy_path) = write_proof_file(path, &view.file)?
         {
             eprintln!("The replaced statement has another answer to the operator, and is now {}.", copy_path.display());
+        }
+        if self.output_file.is_some() {
+            group.client.record_saved_statement(&view).await?;
         }
         if !view.is_closed && !balance.is_current {
             eprintln!("{NOT_CURRENT_NOTICE}");

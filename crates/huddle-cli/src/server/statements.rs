@@ -1,9 +1,9 @@
 //! Routes for open payment requests, debts, continuations, statements and receipts.
 
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use huddle_api::{ContinueQuery, StatementQuery};
+use huddle_api::{ContinueQuery, SavedStatement, StatementQuery};
 use huddle_engine::{DebtsView, PaymentRequestView, StatementView, Status};
 use huddle_node::Node;
 use utoipa_axum::router::OpenApiRouter;
@@ -19,6 +19,7 @@ pub fn build_routes() -> OpenApiRouter<Node> {
         .routes(routes!(get_debts))
         .routes(routes!(continue_group))
         .routes(routes!(export_statement))
+        .routes(routes!(record_saved_statement))
         .routes(routes!(export_receipt))
         .routes(routes!(export_conflict_proof))
 }
@@ -68,7 +69,18 @@ async fn export_statement(
     Query(query): Query<StatementQuery>,
 ) -> ApiResult<Json<StatementView>> {
     let challenge = query.challenge.as_deref().map(str::parse).transpose().map_err(ApiError::from_invalid_argument)?;
-    Ok(Json(node.export_statement(&group, challenge)?))
+    let export = if query.is_preview { Node::preview_statement } else { Node::export_statement };
+    Ok(Json(export(&node, &group, challenge)?))
+}
+
+/// Record that the file of a previewed statement is saved
+///
+/// Staff can delete a stall only once a saved statement holds its sales.
+#[utoipa::path(put, path = "/v1/groups/{group_id}/saved-statement", tag = "log", params(GroupPath),
+    request_body = SavedStatement, responses((status = NO_CONTENT)))]
+async fn record_saved_statement(SelectedGroup(group): SelectedGroup, Json(saved): Json<SavedStatement>) -> StatusCode {
+    group.record_saved_extent(saved.log_length, saved.missing_count);
+    StatusCode::NO_CONTENT
 }
 
 /// Get the receipt of a final entry as a file for `huddle verify` and `huddle settle`

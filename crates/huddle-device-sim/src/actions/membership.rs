@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::stalls::save_statement_of;
 use crate::history::Intent;
 use crate::oracles::last_copy;
+use crate::storage_workload::oracles::{check_deleted_sale, find_last_sale};
 use crate::world::{DeviceId, GroupIndex, UserId, World};
 
 /// Has any current host of `group` create an invite.
@@ -104,9 +105,13 @@ pub fn delete_group(world: &mut World) -> Option<()> {
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
     let is_member = world.groups[group].members.contains(&user);
     let positions = if is_member { last_copy::list_held_positions(world, device, group) } else { Vec::new() };
+    let last_sale = world.users[user].vendor.and_then(|_| find_last_sale(world, device, group));
     let mut result = world.call_node(device, "delete", &name, |node| node.delete_group(group_id, true));
     if matches!(result, Some(Ok(()))) && is_member {
         last_copy::check_deletion(world, group, &positions);
+    }
+    if let (Some(Ok(())), Some(position)) = (&result, last_sale) {
+        check_deleted_sale(world, device, group, position);
     }
     if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy))) && world.rng.random_bool(0.3) {
         world.history.groups_with_lost_copy.insert(group);

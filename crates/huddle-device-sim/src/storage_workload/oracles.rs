@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Status, SubmissionState};
+use huddle_engine::{PageQuery, Status, SubmissionState};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_node::Group;
 use huddle_types::Genesis;
@@ -23,6 +23,26 @@ pub fn observe_stall(world: &mut World, device: DeviceId, group: GroupIndex, sta
     let is_discarded = |each: &Group| each.read(|engine, _| engine.is_discard_complete());
     if world.devices[device].quota_bytes == 1 && world.query_group(device, group, is_discarded) == Some(true) {
         let message = format!("the quota of device{device} has reduced {}", world.format_group(group));
+        world.report_violation("takings", message);
+    }
+}
+
+/// Returns the position of the last sale or refund of `group` that `device` shows.
+pub fn find_last_sale(world: &World, device: DeviceId, group: GroupIndex) -> Option<u64> {
+    let query = PageQuery { cursor: 0, limit: PageQuery::MAX_LIMIT, is_descending: false };
+    let page = world.query_group(device, group, |each| each.read(|engine, _| engine.read_sales(query)))?;
+    Some(page.entries.last()?.position)
+}
+
+/// Checks that the staff `device`, which has deleted `group`, had saved a statement with the sale at `position`.
+pub fn check_deleted_sale(world: &mut World, device: DeviceId, group: GroupIndex, position: u64) {
+    world.count("checked.deleted_sales");
+    let lengths = world.history.device_facts.saved_lengths.iter();
+    // The record of a saved statement moves with the data directory.
+    let is_own = |each: DeviceId| world.devices[each].owner == world.devices[device].owner;
+    if !lengths.into_iter().any(|(key, &length)| is_own(key.0) && key.1 == group && length > position) {
+        let message =
+            format!("device{device} has deleted the unsaved sale {position} of {}", world.format_group(group));
         world.report_violation("takings", message);
     }
 }

@@ -59,6 +59,19 @@ impl Engine {
         request: Request,
         names: &[String],
     ) -> Result<()> {
+        self.queue_recorded_submission(now, id, request, names, || Ok(()))
+    }
+
+    /// Like [`queue_submission_by_name`](Self::queue_submission_by_name). It calls `record_id` once it has accepted a new
+    /// `request`, and queues that only if the call succeeds.
+    pub fn queue_recorded_submission(
+        &mut self,
+        now: Instant,
+        id: SubmissionId,
+        request: Request,
+        names: &[String],
+        record_id: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         self.begin_call(now);
         if self.reader().find_repeated_submission(&id, &request)?.is_some() {
             return Ok(());
@@ -77,6 +90,7 @@ impl Engine {
                 self.refund_displayed_sales()?;
             }
         }
+        record_id()?;
         let applied_purchase = self.reader().find_unreported_purchase(&client.request).cloned();
         let index = self.outbox.push_with_intent(Some(client), intent);
         applied_purchase.inspect(|applied| self.outbox.refuse_second_attempts(applied));

@@ -9,12 +9,28 @@ use huddle_types::{BlockList, Challenge, DirectVerifier, PublicKey, TicketRevoca
 use super::Node;
 use crate::device_store::{Durability, Row};
 use crate::error::Result;
-use crate::group::Group;
+use crate::group::{Group, is_closed};
 
 impl Node {
-    /// Calls [`Engine::export_statement`]. On a vendor's staff, the file also signs the operator's `challenge` and the
-    /// ticket blocks that this device holds. It fails if `challenge` is given on any other device.
+    /// Like [`Self::preview_statement`], for a caller that saves the file: it [records](Group::record_saved_statement) that.
     pub fn export_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
+        self.preview_statement(group, challenge).inspect(|view| group.record_saved_statement(view))
+    }
+
+    /// Calls [`Engine::export_statement`]. On a vendor's staff, the file also signs the operator's `challenge` and the
+    /// ticket blocks that this device holds. It fails if `challenge` is given on any other device, or on a
+    /// [retired](Self::retire_device) one, which does not know the stalls of its successor.
+    pub fn preview_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
+        if self.device.context.store.is_retired() && group.read(|engine, _| engine.get_vendor_identity())?.is_some() {
+            let reason =
+                "this device is retired; answer on its successor, or first confirm this device if the data never moved";
+            return match challenge {
+                Some(_) => {
+                    Err(EngineError::InvalidArgument { parameter: "challenge", reason: reason.to_owned() }.into())
+                }
+                None => group.update(Engine::export_statement),
+            };
+        }
         let Some(identity) = group.read(|engine, _| engine.get_vendor_identity())? else {
             return match challenge {
                 Some(_) => Err(EngineError::PermissionDenied { role: "vendor's staff" }.into()),
@@ -53,12 +69,13 @@ impl Node {
     }
 
     /// Has `group` refuse the ticket of `revocation`, and returns whether it does. Repeat the call until it returns true.
-    /// Staff also store the order for the stalls that they open later, so there `group` may have ended.
+    /// Staff also store the order for the stalls that they open later, so there `group` may be dissolved. After a leave the
+    /// order is stored too, but the call fails, because only the remaining staff can have it ordered.
     pub fn revoke_ticket(&self, group: &Group, revocation: &TicketRevocation) -> Result<bool> {
-        let (issuer, is_closed) = group.read(|engine, _| Ok((engine.get_own_stall_issuer(), engine.has_ended())))?;
+        let (issuer, has_closed) = group.read(|engine, _| Ok((engine.get_own_stall_issuer(), is_closed(engine))))?;
         if issuer == Some(revocation.issuer) && revocation.verify(&DirectVerifier) {
             self.device.proof_carrier.lock().save_revocations(std::slice::from_ref(revocation))?;
-            if is_closed {
+            if has_closed {
                 self.carry_proofs_to(&self.list_groups());
                 return Ok(true);
             }

@@ -8,6 +8,7 @@ use huddle_types::{GroupId, Instant};
 use super::Node;
 use crate::device_store::{Durability, Row, StallEnd};
 use crate::error::{Error, PathContext, Result};
+use crate::group::has_sale_from;
 
 /// What the user has agreed to lose.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,8 +23,9 @@ enum Consent {
 impl Node {
     /// Deletes the files of a group that this node has left or asked to leave, or that has ended, halted for good or failed
     /// to open. The other members are not told. It refuses a leaver whose vote the group may need, an
-    /// [unconfirmed copy](huddle_engine::Status::has_unconfirmed_copy) of the log after a wait of up to 4 s, and a
-    /// store that does not open, unless it is damaged or has an unknown format.
+    /// [unconfirmed copy](huddle_engine::Status::has_unconfirmed_copy) of the log after a wait of up to 4 s, a
+    /// stall of whose staff it is with a sale that no [saved statement](Group::record_saved_statement) holds, and a store that
+    /// does not open, unless it is damaged or has an unknown format.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a
@@ -38,7 +40,7 @@ impl Node {
         self.remove_group(group_id, if should_discard_records { Consent::Records } else { Consent::Nothing })
     }
 
-    /// Like [`Self::delete_group`] with `should_discard_records`, and also deletes an unconfirmed copy. Entries that only
+    /// Like [`Self::delete_group`] with `should_discard_records`, and also deletes an unconfirmed copy or unsaved sales. Entries that only
     /// this device holds are then lost to the other members.
     pub fn delete_last_copy(&self, group_id: GroupId) -> Result<()> {
         self.remove_group(group_id, Consent::LastCopy)
@@ -78,6 +80,9 @@ impl Node {
         }
         if has_unconfirmed_copy && consent != Consent::LastCopy {
             return Err(Error::UnconfirmedCopy);
+        }
+        if consent != Consent::LastCopy && group.has_unsaved_sales() {
+            return Err(Error::UnsavedSales);
         }
         let is_cancelled_join = group.read(|engine, _| Ok(engine.is_cancelled_join())).unwrap_or(false);
         // Settlement requires a statement of each stall that a later one names, and staff seldom save one without a sale.
@@ -147,13 +152,6 @@ fn is_own_stall_without_sales(engine: &Engine, _: Instant) -> huddle_engine::Res
     if !is_vendor_staff || !matches!(engine.get_phase(), Phase::Dissolved | Phase::Archived) {
         return Ok(false);
     }
-    let mut cursor = 0;
-    loop {
-        let page = engine.read_sales(PageQuery { cursor, limit: PageQuery::MAX_LIMIT, is_descending: false })?;
-        if !page.entries.is_empty() || !page.is_current {
-            return Ok(false);
-        } else if std::mem::replace(&mut cursor, page.next_cursor) == page.next_cursor {
-            return Ok(true);
-        }
-    }
+    Ok(engine.read_sales(PageQuery { cursor: 0, limit: 1, is_descending: false })?.is_current
+        && !has_sale_from(engine, 0)?)
 }

@@ -23,7 +23,10 @@ impl Node {
     /// Confirms, in the groups that show `device_unconfirmed`, that this member has used them on no other device since they
     /// last worked on this one, and that the lost voters' former devices will never run them again. It has no effect on
     /// other groups. A false confirmation can reverse payments.
+    ///
+    /// A [retired](Self::retire_device) device answers the operator again.
     pub fn confirm_device(&self) -> Result<()> {
+        self.device.context.store.set_retired(false)?;
         for group in self.list_groups() {
             let _is_open = self.lock_open_node(group.get_id())?;
             if group.get_status().is_ok() {
@@ -46,9 +49,11 @@ impl Node {
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group
     /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
+    /// The device then signs no challenge and no blocks, until its data directory moves back.
     pub fn retire_device(&self) -> Result<()> {
         // The new device gets only the export.
         self.device.context.store.sync_export()?;
+        self.device.context.store.set_retired(true)?;
         self.list_groups().iter().map(|group| group.update(Engine::retire_store)).fold(Ok(()), Result::and)
     }
 }

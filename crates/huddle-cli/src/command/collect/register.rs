@@ -126,8 +126,9 @@ pub struct Register {
     /// The id of this run's list, or empty if that has no block.
     block_list: String,
     rows: BTreeMap<GroupId, StallRow>,
-    /// The stalls that have answered in this run, each with the most blocks that one of its devices lacked.
-    seen_groups: BTreeMap<GroupId, usize>,
+    /// The stalls that have answered in this run, each with its longest log and the most blocks that a device with that log
+    /// lacked. Former staff do not learn what the stall has ordered since.
+    seen_groups: BTreeMap<GroupId, (u64, usize)>,
     problems: Vec<String>,
 }
 
@@ -196,20 +197,16 @@ impl Register {
             return Ok(());
         }
         eprintln!("Collected \"{}\": {} {}.", row.name, row.takings, row.currency);
-        if missing_block_count > 0 {
-            self.add_problem(format!(
-                "a device of \"{}\" ({}) lacks {missing_block_count} block(s), or has no quorum to order them",
-                row.name, row.group
-            ));
-        }
         let path = self.directory.join(FILE_NAME);
         let _lock = lock_parent_directory(&path);
         self.load_rows()?;
-        let missing_blocks = self.seen_groups.entry(row.group).or_default();
-        *missing_blocks = missing_block_count.max(*missing_blocks);
+        let closing_row = self.rows.get(&row.group).filter(|old| old.state != "open" && old.entries > row.entries);
+        let seen = self.seen_groups.entry(row.group).or_default();
+        *seen = closing_row.map_or((row.entries, missing_block_count), |old| (old.entries, 0)).max(*seen);
+        let missing_block_count = seen.1;
         // A device that is behind has not seen the stall's present state.
         let row = self.rows.remove(&row.group).filter(|old| old.entries > row.entries).unwrap_or(row);
-        let (missing_blocks, block_list) = (Some(*missing_blocks), self.block_list.clone());
+        let (missing_blocks, block_list) = (Some(missing_block_count), self.block_list.clone());
         self.rows.insert(row.group, StallRow { missing_blocks, block_list, ..row });
         write_file(&path, encode_sheet(&HEADER, self.rows.values().map(StallRow::format_cells)))
     }
@@ -223,6 +220,14 @@ impl Register {
         let seen_keys = BTreeSet::from_iter(self.rows.values().filter_map(|row| row.vendor_key));
         vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
         let mut stalls = Vec::from_iter(std::mem::take(&mut self.rows).into_values());
+        for row in &stalls {
+            if let Some(count @ 1..) = row.missing_blocks.filter(|_| self.seen_groups.contains_key(&row.group)) {
+                let (name, group) = (&row.name, row.group);
+                self.add_problem(format!(
+                    "a device of \"{name}\" ({group}) lacks {count} block(s), or has no quorum to order them"
+                ));
+            }
+        }
         let unheard_rows = Vec::from_iter(stalls.iter_mut().filter(|row| !self.seen_groups.contains_key(&row.group)));
         for row in unheard_rows {
             row.missing_blocks = row.missing_blocks.filter(|_| row.block_list == self.block_list);

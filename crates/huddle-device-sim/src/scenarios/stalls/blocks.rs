@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use huddle_types::{BlockSegment, codec};
+use huddle_engine::GroupSettings;
+use huddle_types::{BlockSegment, Challenge, TicketRevocation, codec};
 
 use super::*;
 
@@ -121,4 +122,60 @@ fn failover_stall_refuses_a_ticket_that_its_origin_blocked_in_a_gap_of_the_log()
     let view = world.buy_with_printed_code(bearer);
     assert_eq!((view.state, view.failover_group_id.is_some()), (SubmissionState::Rejected, true));
     assert_eq!(world.buy_with_new_ticket().state, SubmissionState::Applied);
+}
+
+/// Bug 2645.
+#[test]
+fn former_till_does_not_confirm_a_block_that_its_successor_lacks() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    world.run_on_group(TILL, STALL, Group::leave);
+    world.expect_within_timeout(|world| world.get_phase(TILL) == Phase::Left);
+    let revocation = TicketRevocation::sign(world.issue_ticket().ticket.key, &world.issuer);
+    let result =
+        world.run_on_node(TILL, |node| Ok(node.revoke_ticket(&node.get_group(world.groups[STALL].id)?, &revocation)));
+    assert_eq!(result.unwrap_err().get_code(), "not_member");
+}
+
+/// Bug 2647.
+#[test]
+fn listed_ticket_of_a_voter_is_blocked() {
+    let mut world = create_world(Medium::Broadcast, 0.0);
+    let ([founder, holder], bearer) = ([(); 2].map(|()| add_user(&mut world, None)), world.issue_ticket());
+    let (key, issuer) = (bearer.ticket.key, Some(world.issuer.get_public_key()));
+    let settings = GroupSettings { issuer, can_ticket_holders_vote: true, ..GroupSettings::default() };
+    let code = world.run_on_node(founder, |node| node.create_group(settings)?.create_stall_code());
+    let buy = |world: &mut World, id: &str| {
+        world.run_on_node(holder, |node| node.pay_stall(&code, "", id.parse().unwrap(), 100, String::new()));
+        world.advance_time(TIMEOUT);
+        world.wait_for_submission(holder, STALL, id).state
+    };
+    world.run_on_node(holder, |node| node.add_ticket(bearer));
+    assert_eq!(buy(&mut world, "first"), SubmissionState::Applied);
+    assert_eq!(world.get_phase(holder), Phase::Voting);
+    world.store_blocks(founder, &[], &[key]);
+    world.expect_within_timeout(|world| world.is_ticket_blocked(holder, &key));
+}
+
+/// Bug 2643.
+#[test]
+fn retired_device_signs_no_challenge_until_its_data_directory_moves_back() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    let group_id = world.groups[STALL].id;
+    let can_answer = |world: &World| {
+        let challenge = Some(Challenge(Default::default()));
+        world.run_on_node(TILL, |node| Ok(node.export_statement(&node.get_group(group_id)?, challenge).is_ok()))
+    };
+    world.submit_request(TILL, STALL, "close", Request::Dissolve {});
+    world.expect_within_timeout(|world| world.get_phase(TILL) == Phase::Dissolved);
+    world.run_on_node(TILL, huddle_node::Node::retire_device);
+    world.restart_device(TILL);
+    assert!(!can_answer(&world));
+    let devices = [world.users[TILL].device, world.add_device(TILL)];
+    for (source, target) in [(devices[0], devices[1]), (devices[1], devices[0])] {
+        world.stop_device(source);
+        disk::copy_data_directory(&world.devices[source].directory, &world.devices[target].directory);
+        world.users[TILL].device = target;
+        world.start_device(target, None);
+        assert!(can_answer(&world), "on device{target}");
+    }
 }

@@ -139,6 +139,26 @@ fn staff_do_not_join_before_the_device_store_has_recorded_the_stall() {
     world.expect_within_timeout(|world| world.get_phase(STANDBY) == Phase::Following);
 }
 
+/// Bug 2134.
+#[test]
+fn payment_is_not_sent_before_the_device_store_has_recorded_its_id() {
+    let mut world = create_world(Medium::Broadcast, 0.0);
+    let users = [(); 2].map(|()| add_user(&mut world, None));
+    let kitty = crate::setup::add_kitty(&mut world, &users);
+    let (group_id, payee) = (world.groups[kitty].id, world.users[users[1]].key);
+    let submit_payment = |world: &World| {
+        let request = Request::Transfer { payee, amount: 100, reference: String::new() };
+        world.try_on_node(users[0], |node| node.get_group(group_id)?.submit("lunch".parse().unwrap(), request))
+    };
+    world.set_disk_fault(world.users[users[0]].device, Some(DiskFault::Full(FileScope::DeviceStore)));
+    assert_eq!(submit_payment(&world).unwrap_err().get_code(), "storage_failed");
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.run_on_group(users[1], kitty, Group::get_balance).final_balance, 0);
+    world.set_disk_fault(world.users[users[0]].device, None);
+    submit_payment(&world).unwrap();
+    assert_eq!(world.wait_for_submission(users[0], kitty, "lunch").state, SubmissionState::Applied);
+}
+
 /// Bug 2135.
 #[test]
 fn imported_key_is_recognized_after_a_crash_at_any_sync_of_its_first_start() {
