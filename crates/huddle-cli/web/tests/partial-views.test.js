@@ -168,7 +168,7 @@ for (const variant of ["in range", "out of range", "with only a proof of a refun
     const { group_id: earlierId } = await staff.runJson("status");
     const balancePath = `/v1/groups/${earlierId}/balance`;
     await waitUntil(async () => !(await (await staff.callApi("GET", balancePath)).json()).is_refreshing);
-    if (!variant.endsWith("range")) await staff.runLine("delete --discard-records");
+    if (!variant.endsWith("range")) await staff.runLine("delete --discard-last-copy");
     const customer = await addDevice();
     await customer.runLine(`ticket add ${await issueCode("ticket", "50")}`);
     await customer.runLine(`buy ${code} 40`);
