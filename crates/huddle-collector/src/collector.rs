@@ -17,8 +17,8 @@ pub(crate) const HELLO_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A device is collected again this long after its session has ended or was last heard.
 const SESSION_LIFETIME: Duration = Duration::from_secs(600);
-/// A device that computes one response for this long no longer prolongs the run.
-const COMPUTE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A device that starts no response for this long no longer prolongs the run. It may be hung, or miss each long frame.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(300);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the queue on a channel that is slower than its stated bitrate.
 const MAX_UNANSWERED_POLLS: usize = 4;
@@ -212,8 +212,7 @@ impl Collector {
         self.unanswered_polls.retain(|&(each_id, each_sequence, _)| each_id != id || each_sequence > sequence);
         let visit = session.visit.as_mut().filter(|_| call == session.call)?;
         session.heard_at = now;
-        let is_computing = matches!(&body, Body::Poll(indices) if indices.is_empty());
-        if !is_computing || now < session.call_started_at + COMPUTE_TIMEOUT {
+        if matches!(body, Body::Chunk { .. }) || now < session.call_started_at + RESPONSE_TIMEOUT {
             session.answered_at = now;
         }
         match body {

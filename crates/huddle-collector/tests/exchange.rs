@@ -27,6 +27,8 @@ struct Staff {
     file: String,
     /// It accepts calls, and never completes one.
     is_hung: bool,
+    /// It misses each longer frame.
+    max_received_bytes: usize,
 }
 
 impl Staff {
@@ -72,6 +74,7 @@ impl Site {
             inventory: Inventory::default(),
             stored_block_count: 0,
             is_hung: false,
+            max_received_bytes: usize::MAX,
             file: (0..rng.random_range(file_bytes / 2..file_bytes)).map(|_| rng.random_range('0'..='z')).collect(),
         };
         let staff = (0..staff_count).map(create_staff).collect();
@@ -141,7 +144,7 @@ impl Site {
                 let (transmits, report) = collector.handle_frame(now, source, &payload);
                 reports.extend(report);
                 self.send_frames(receiver, transmits);
-            } else {
+            } else if payload.len() <= self.staff[receiver - 1].max_received_bytes {
                 let staff = &mut self.staff[receiver - 1];
                 let (transmits, call) =
                     staff.server.handle_frame(now, (source, &payload), |key| *key == issuer, &DirectVerifier);
@@ -268,4 +271,13 @@ fn replayed_hello_does_not_use_up_a_collectors_offers() {
     }
     let reports = site.run_collector(issue_collector(), BlockList::default(), 30, 0..0);
     site.assert_collected(&reports, 0);
+}
+
+#[test]
+fn device_that_misses_each_long_frame_stops_counting_as_active() {
+    let mut site = Site::new(0, 1400, 1, 100);
+    site.staff[0].max_received_bytes = 600;
+    let mut collector = site.create_collector(issue_collector(), sign_blocks(200, 0));
+    site.continue_collector(&mut collector, 320, 0..0);
+    assert_eq!([collector.count_active_devices(site.now), collector.count_unfinished_devices()], [0, 1]);
 }

@@ -12,12 +12,13 @@ use anyhow::{Context as _, Result, ensure};
 use huddle_ledger::{HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file};
 use huddle_types::{Hash, MemoizingVerifier};
 use serde::Deserialize;
+use serde_json::Value;
 
 use super::files::{lock_parent_directory, read_file, write_file};
 use super::output::build_error;
 
 const CSV_EXPORT_PREFIX: &str = "\u{feff}position,time,kind,account,";
-const JSON_EXPORT_PREFIXES: [&str; 2] = ["[{\"position\":", "[]\n"];
+const EXPORT_PREFIXES: [&str; 3] = [CSV_EXPORT_PREFIX, "[{\"position\":", "[]\n"];
 const PROOF_PREFIXES: [&str; 2] = ["{\"version\":1,\"proof\":", "{\"version\":2,\"proof\":"];
 
 fn build_refusal(path: &Path, cause: &str) -> anyhow::Error {
@@ -123,51 +124,69 @@ pub fn write_proof_file_with_verifier(
     Ok(copy_path)
 }
 
-/// What identifies an entry in a JSON export.
+/// What identifies an entry of an export. Only JSON has the labels, and only CSV has their keys as fields.
 #[derive(Deserialize)]
 struct ExportedEntry {
     position: u64,
     kind: String,
-    account: Option<ExportedLabel>,
-    counterparty: Option<ExportedLabel>,
-}
-
-#[derive(Deserialize)]
-struct ExportedLabel {
-    key: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct ExportedRow {
-    position: u64,
-    kind: String,
+    account: Option<Value>,
     account_key: Option<String>,
+    counterparty: Option<Value>,
     counterparty_key: Option<String>,
+    amount: Option<Value>,
+    #[serde(alias = "memo")]
+    reference: Option<String>,
 }
 
-/// Returns the kind and the parties' keys of each entry of the export at `path`, by position. A damaged export has those of
-/// its intact CSV rows.
-fn read_exported_entries(path: &Path) -> Result<BTreeMap<u64, [Option<String>; 3]>> {
-    let reader = BufReader::new(File::open(path)?);
-    if has_prefix(path, &[CSV_EXPORT_PREFIX])? {
-        let rows = csv::Reader::from_reader(reader).into_deserialize::<ExportedRow>().map_while(Result::ok);
-        return Ok(rows.map(|row| (row.position, [Some(row.kind), row.account_key, row.counterparty_key])).collect());
+impl ExportedEntry {
+    /// A field is `None` if the node may not know it, as it may lack the key of an archived account.
+    fn into_fields(self) -> (u64, [Option<String>; 5]) {
+        let get_key = |label: Option<Value>| Some(label?["key"].as_str()?.to_owned());
+        // Release 0.5.0 omitted the guests' shares of an expense.
+        let amount = self.amount.filter(|_| self.kind != "request").map(|amount| amount.to_string());
+        let account_key = self.account_key.or(get_key(self.account));
+        let counterparty_key = self.counterparty_key.or(get_key(self.counterparty));
+        (self.position, [Some(self.kind), account_key, counterparty_key, amount, self.reference])
     }
-    ensure!(has_prefix(path, &JSON_EXPORT_PREFIXES)?, build_refusal(path, "a file that is not an export"));
-    let entries: Vec<ExportedEntry> = serde_json::from_reader(reader).unwrap_or_default();
-    let get_key = |label: Option<ExportedLabel>| label?.key;
-    let identify_entry =
-        |each: ExportedEntry| (each.position, [Some(each.kind), get_key(each.account), get_key(each.counterparty)]);
-    Ok(entries.into_iter().map(identify_entry).collect())
 }
 
-/// Fails unless `path` is absent, empty, or an export of which the export at `new_path` has each entry.
+/// The column names of an export, which are `None` for JSON, and the fields of its entries by position.
+type Export = (Option<csv::StringRecord>, BTreeMap<u64, [Option<String>; 5]>);
+
+fn read_export(path: &Path) -> Result<Export> {
+    let reader = BufReader::new(File::open(path)?);
+    let (header, entries): (_, Vec<ExportedEntry>) = if has_prefix(path, &[CSV_EXPORT_PREFIX])? {
+        let mut reader = csv::Reader::from_reader(reader);
+        (Some(reader.headers()?.clone()), reader.deserialize().collect::<Result<_, _>>()?)
+    } else {
+        (None, serde_json::from_reader(reader)?)
+    };
+    Ok((header, entries.into_iter().map(ExportedEntry::into_fields).collect()))
+}
+
+/// Returns whether the content of `path` is the start of that of `new_path`.
+fn is_start_of(path: &Path, new_path: &Path) -> Result<bool> {
+    let mut new_bytes = BufReader::new(File::open(new_path)?).bytes();
+    for byte in BufReader::new(File::open(path)?).bytes() {
+        if Some(byte?) != new_bytes.next().transpose()? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Fails unless the export at `new_path` has each byte of the file at `path`, or each of its columns and entries.
 pub fn check_export_replaceable(path: &Path, new_path: &Path) -> Result<()> {
-    if !path.is_file() {
+    if !path.is_file() || is_start_of(path, new_path)? {
         return Ok(());
     }
-    let (old_entries, new_entries) = (read_exported_entries(path)?, read_exported_entries(new_path)?);
-    // A node may lack the key of an archived account.
+    let other_kind_error = || build_refusal(path, "a file that is not an unedited export in this format");
+    ensure!(has_prefix(path, &EXPORT_PREFIXES)?, other_kind_error());
+    let (old_header, old_entries) = read_export(path).map_err(|_| other_kind_error())?;
+    let (new_header, new_entries) = read_export(new_path)?;
+    let has_columns = |(old, new): (csv::StringRecord, csv::StringRecord)| old.iter().eq(new.iter().take(old.len()));
+    let is_same_format = old_header.is_some() == new_header.is_some();
+    ensure!(is_same_format && old_header.zip(new_header).is_none_or(has_columns), other_kind_error());
     let is_same = |(old, new): (&Option<String>, &Option<String>)| old.is_none() || new.is_none() || old == new;
     for (position, old) in old_entries {
         let is_covered = new_entries.get(&position).is_some_and(|new| old.iter().zip(new).all(is_same));

@@ -31,6 +31,12 @@ pub struct Row {
 }
 
 impl Row {
+    fn check_width(&self) -> Result<()> {
+        let build_cause = || format!("it has over {MAX_COLUMNS} columns; delete those that are not needed");
+        ensure!(self.cells.len() <= MAX_COLUMNS, self.build_error(build_cause()));
+        Ok(())
+    }
+
     pub fn build_error(&self, cause: impl Display) -> anyhow::Error {
         anyhow!("row {}: {cause}", self.number)
     }
@@ -47,15 +53,20 @@ pub struct Sheet {
     pub(super) is_encoding_assumed: bool,
 }
 
-/// Returns the rows of `text` that are not empty.
+/// Returns the rows of `text` that are not empty. A row past [`MAX_COLUMNS`] is cut after one further cell.
 fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
-    let reader =
+    let mut reader =
         csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
     let mut number = 0;
-    reader.into_records().filter_map(move |record| {
-        let record = record.expect("a flexible reader accepts any UTF-8");
+    // A clone of this buffer would have the size of the widest row so far.
+    let mut buffer = csv::StringRecord::new();
+    let records = std::iter::from_fn(move || {
+        let is_read = reader.read_record(&mut buffer).expect("a flexible reader accepts any UTF-8");
         // A record's position is before the empty lines that the reader skipped.
-        let offset = record.position().map_or(0, |position| position.byte() as usize);
+        let offset = buffer.position().map_or(0, |position| position.byte() as usize);
+        is_read.then(|| (offset, csv::StringRecord::from_iter(buffer.iter().take(MAX_COLUMNS + 1))))
+    });
+    records.filter_map(move |(offset, record)| {
         number += 1 + text.as_bytes()[offset..].iter().take_while(|&&byte| byte == b'\n').count();
         let cells: Vec<_> = record.iter().map(|cell| cell.trim().to_owned()).collect();
         // The reader accepts an unclosed quote, which turns the following rows into one cell.
@@ -63,7 +74,10 @@ fn split_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
             .iter()
             .any(|cell| cell.contains('\n') && !text[offset..].contains(&format!("\"{}\"", cell.replace('"', "\"\""))));
         let row = Row { number, cells, has_unclosed_quote, untrimmed_cells: record };
-        (row.cells.iter().any(|cell| !cell.is_empty()) || has_ditto_marks(&row, 1, delimiter)).then_some(row)
+        (row.cells.len() > MAX_COLUMNS
+            || row.cells.iter().any(|cell| !cell.is_empty())
+            || has_ditto_marks(&row, 1, delimiter))
+        .then_some(row)
     })
 }
 
@@ -150,6 +164,7 @@ impl Sheet {
     /// Parses `bytes`, in which the header is the first row with a cell named `required_column`.
     /// That cell may also name one of `units`, of which the first is the currency's code.
     pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
+        ensure!(bytes.len() <= MAX_TEXT_BYTES, "row 1: the file has over {MAX_TEXT_BYTES} bytes; split it");
         let (text, is_encoding_assumed, has_invalid_bytes) = decode_text(bytes);
         check_text_size(text.as_bytes())?;
         let is_required = |title: &str| is_column_title(title, required_column, units);
@@ -162,8 +177,7 @@ impl Sheet {
             let alternative = units.first().map_or(String::new(), |unit| format!(" or \"{required_column} ({unit})\""));
             bail!("row 1: expected a CSV header row with a column named {required_column:?}{alternative}");
         };
-        let cause = format!("the header has over {MAX_COLUMNS} columns; delete those that are not needed");
-        ensure!(header.cells.len() <= MAX_COLUMNS, header.build_error(cause));
+        header.check_width()?;
         for cell in &mut header.cells {
             *cell = if is_required(cell) { required_column.to_owned() } else { cell.to_lowercase() };
         }
@@ -174,6 +188,7 @@ impl Sheet {
         let max_row_count = MAX_CELLS / header.cells.len();
         let rows = rows.enumerate().map(|(index, row)| {
             ensure!(index < max_row_count, row.build_error(format!("the file has over {MAX_CELLS} cells; split it")));
+            row.check_width()?;
             fit_row(row, &format, has_invalid_bytes)
         });
         let rows: Vec<_> = rows.collect::<Result<_>>()?;

@@ -160,3 +160,36 @@ async fn edited_ticket_in_a_gates_files_is_neither_counted_nor_blocked() {
         }
     }
 }
+
+#[tokio::test]
+async fn export_keeps_an_edited_export_and_that_of_a_similar_group() {
+    let (operator, network) = (Operator::create().await, crate::common::Network::start().await);
+    let [ann] = network.form_group(["Ann"]).await;
+    ann.run_line("create Other --name Ann").await;
+    ann.run_line("deposit 5 --group Other").await;
+    for (format, old, new) in [("csv", "\n", "\nDay 1\n"), ("csv", "\n", ",note\n"), ("json", "]\n", "]\n[]\n")] {
+        let line = format!("export --format {format} --output {} --group", operator.get_path(format).display());
+        operator.write_file(format, "");
+        ann.run_line(format!("{line} Camp")).await;
+        assert_eq!(ann.expect_rejection(format!("{line} Other")).await, "file_exists");
+        operator.write_file(format, std::fs::read_to_string(operator.get_path(format)).unwrap().replace(old, new));
+        assert_eq!(ann.expect_rejection(format!("{line} Camp")).await, "file_exists", "{new}");
+    }
+}
+
+#[tokio::test]
+async fn wide_row_costs_no_memory_for_later_rows_and_is_refused_below_the_header() {
+    let operator = Operator::create().await;
+    let title = format!("Orders{}\n", ",".repeat(16_000));
+    for (text, expected_cause) in [
+        (format!("{title}ticket,note\n{}", "x,y\n".repeat(60_000)), "row 3: column \"ticket\""),
+        (format!("ticket,note\n{}\n", "\"a\nb\",".repeat(400_000)), "1024 columns"),
+    ] {
+        operator.write_file("sold.csv", text);
+        let script = "ulimit -v 2097152 && exec \"$0\" issuer redact --tickets sold.csv --output out.csv --json";
+        let mut command = tokio::process::Command::new("sh");
+        command.args(["-c", script, crate::common::PROGRAM]).current_dir(operator.get_path("")).kill_on_drop(true);
+        let message = get_error_message(crate::common::CommandOutput::capture(&mut command).await, "invalid_csv");
+        assert!(message.contains(expected_cause), "{message:.200}");
+    }
+}
