@@ -77,7 +77,8 @@ impl<'a> StatementBuilder<'a> {
         // Former staff that has returned as a customer signs too.
         if let Some(seed) = self.node.store.get_row(&VENDOR_SEED, &())? {
             let exported_at_ms = self.node.wall_clock.get_unix_time_ms(self.node.now);
-            statement = statement.sign_known_stalls(self.known_stalls, exported_at_ms, &seed.to_secret_key());
+            statement = (statement.sign_known_stalls(self.known_stalls, exported_at_ms, &seed.to_secret_key()))
+                .countersign_known_stalls(self.node.secret_key);
         }
         let (accounts, missing_account_count) = statement.list_accounts(self.node.ledger);
         let clearing = Clearing::from_ledger(&accounts, self.node.ledger);

@@ -16,7 +16,11 @@ pub(crate) fn save_vendor_seed(store: &mut Store, genesis: &Genesis, seed: KeySe
 }
 
 pub(crate) fn read_vendor_identity(node: NodeView) -> Result<Option<VendorIdentity>> {
-    let seed = node.store.get_row(&VENDOR_SEED, &())?.filter(|_| !node.is_customer());
+    if node.is_customer() { Ok(None) } else { read_retained_vendor_identity(node) }
+}
+
+pub(crate) fn read_retained_vendor_identity(node: NodeView) -> Result<Option<VendorIdentity>> {
+    let seed = node.store.get_row(&VENDOR_SEED, &())?;
     Ok(seed.and_then(|seed| VendorIdentity::from_genesis(node.ledger.genesis(), seed)))
 }
 

@@ -24,6 +24,10 @@ pub struct KnownStalls {
     /// With the vendor's signature over it and `signature`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     attestation: Option<(Attestation, Signature)>,
+    /// The exporter's signature over `signature` and `attestation`. A file holds it outside the list, where release 0.5
+    /// ignores it.
+    #[serde(skip)]
+    pub(crate) countersignature: Option<Signature>,
 }
 
 /// What the exporting device had from the operator before it signed its [`KnownStalls`].
@@ -61,7 +65,7 @@ impl KnownStalls {
         let by_id: BTreeMap<GroupId, _> = others.map(|stall| (stall.compute_group_id(), stall.clone())).collect();
         let stalls = Vec::from_iter(by_id.into_values());
         let signature = vendor_key.sign(&compute_digest(statement_digest, &stalls, exported_at_ms));
-        Self { stalls, exported_at_ms, signature, attestation: None }
+        Self { stalls, exported_at_ms, signature, attestation: None, countersignature: None }
     }
 
     pub(crate) fn add_attestation(&mut self, attestation: Attestation, vendor_key: &SecretKey) {
@@ -71,6 +75,34 @@ impl KnownStalls {
 
     fn compute_attestation_digest(&self, attestation: &Attestation) -> Hash {
         Hash::compute("huddle/attestation", &(&self.signature, attestation))
+    }
+
+    pub(crate) fn countersign(&mut self, exporter_key: &SecretKey) {
+        self.countersignature = Some(exporter_key.sign(&self.compute_countersigned_digest()));
+    }
+
+    fn compute_countersigned_digest(&self) -> Hash {
+        Hash::compute("huddle/known-stalls-exporter", &(&self.signature, self.get_attestation()))
+    }
+
+    /// Returns whether the statement's exporter has signed the list and the attestation. Release 0.5 does not.
+    pub fn is_countersigned(&self) -> bool {
+        self.countersignature.is_some()
+    }
+
+    /// Checks that a countersignature, if there is one, is that of `exporter`.
+    pub(crate) fn verify_countersignature(
+        &self,
+        exporter: Option<PublicKey>,
+        verifier: &dyn Verifier,
+    ) -> Result<(), ProofError> {
+        let is_signed = |signature| {
+            exporter.is_some_and(|key| verifier.verify(&key, &self.compute_countersigned_digest(), &signature))
+        };
+        ensure(
+            self.countersignature.is_none_or(is_signed),
+            ProofError::Invalid("the exporter's signature over known_stalls does not verify"),
+        )
     }
 
     /// Returns what the device attested with this list.
@@ -178,7 +210,7 @@ mod tests {
     fn list_with_a_stall_of_another_vendor_does_not_verify() {
         let (genesis, stalls) = (open_stall(0, 0), vec![open_stall(1, 1)]);
         let signature = issue_identity(0).seed.to_secret_key().sign(&compute_digest(&Hash::ZERO, &stalls, 7));
-        let result = KnownStalls { stalls, exported_at_ms: 7, signature, attestation: None }
+        let result = KnownStalls { stalls, exported_at_ms: 7, signature, attestation: None, countersignature: None }
             .verify((&genesis, &Hash::ZERO), &DirectVerifier);
         assert!(matches!(result, Err(ProofError::Invalid(cause)) if cause.contains("did not sign")));
     }

@@ -67,8 +67,8 @@ pub use log_suffix::LogSuffix;
 pub use membership::Membership;
 pub use prepare::{PrepareError, split_expense};
 pub use proof_file::{
-    MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, add_log_suffix, attest_statement, mark_ticket_evidence,
-    verify_proof_file,
+    MAX_FILE_BYTES, Proof, ProofError, VerifiedProof, add_log_suffix, attest_statement, countersign_statement,
+    mark_ticket_evidence, verify_proof_file,
 };
 pub use provisional::{ProvisionalLedger, affects_debts};
 pub use receipt::Receipt;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use huddle_types::{
     CertificateConflict, DoubleDrawProof, ForkProof, Genesis, GroupId, InvalidEvent, PublicKey, Purpose, SaleReceipt,
-    SaleResult, SaleTerms, SecretKey, Verifier,
+    SaleResult, SaleTerms, SecretKey, Signature, Verifier,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -63,6 +63,9 @@ struct Envelope<P> {
     /// See [`add_log_suffix`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     log_suffix: Option<LogSuffix>,
+    /// See [`Statement::countersign_known_stalls`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    countersignature: Option<Signature>,
 }
 
 /// Why a proof is refused.
@@ -108,6 +111,7 @@ impl Proof {
             proof: self,
             is_ticket_evidence: false,
             log_suffix: None,
+            countersignature: known_stalls.as_ref().and_then(|each| each.countersignature),
             known_stalls,
         })
         .expect("every map key is a number")
@@ -122,10 +126,19 @@ pub fn mark_ticket_evidence(file: &str) -> Option<String> {
 }
 
 /// Returns the statement `file` with `attestation`, or `None` if it has no [`KnownStalls`]. The device must have had all
-/// of `attestation` before it exported `file`.
+/// of `attestation` before it exported `file`. The result needs [`countersign_statement`].
 pub fn attest_statement(file: &str, attestation: Attestation, vendor_key: &SecretKey) -> Option<String> {
     let mut envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
     envelope.known_stalls.as_mut()?.add_attestation(attestation, vendor_key);
+    serde_json::to_string(&Envelope { countersignature: None, ..envelope }).ok()
+}
+
+/// Like [`Statement::countersign_known_stalls`], for the statement `file`. Returns `None` if it has no [`KnownStalls`].
+pub fn countersign_statement(file: &str, exporter_key: &SecretKey) -> Option<String> {
+    let mut envelope: Envelope<&RawValue> = serde_json::from_str(file).ok()?;
+    let known_stalls = envelope.known_stalls.as_mut()?;
+    known_stalls.countersign(exporter_key);
+    envelope.countersignature = known_stalls.countersignature;
     serde_json::to_string(&envelope).ok()
 }
 
@@ -168,6 +181,7 @@ fn verify_content(
         Proof::Statement(mut statement) => {
             statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
             statement.known_stalls = envelope.known_stalls;
+            statement.known_stalls.iter_mut().for_each(|each| each.countersignature = envelope.countersignature);
             let mut verified = statement.verify(verifier)?;
             if let Some(log_suffix) = envelope.log_suffix {
                 verified.suffix_records = log_suffix.verify(verified.log())?;

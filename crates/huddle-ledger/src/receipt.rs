@@ -5,6 +5,7 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Auditor;
 use crate::chain::verify_chain_from_genesis;
 use crate::execution::ensure;
 use crate::identity::IdentityProof;
@@ -107,7 +108,7 @@ impl Receipt {
 
     /// Checks that `record` is at `position` in the log of the group of `genesis`, and the identity of each party.
     pub fn verify(mut self, verifier: &dyn Verifier) -> Result<Receipt<VerifiedStatement>, ProofError> {
-        let statement = self.statement.take().map(|statement| statement.verify(verifier)).transpose()?;
+        let mut statement = self.statement.take().map(|statement| statement.verify(verifier)).transpose()?;
         let is_same_group = statement.as_ref().is_none_or(|statement| *statement.genesis() == self.genesis);
         ensure(is_same_group, ProofError::Invalid("the receipt's statement belongs to another group"))?;
         match statement.as_ref().filter(|_| self.chain.is_empty() && self.parties.is_empty()) {
@@ -125,6 +126,11 @@ impl Receipt {
                     .is_none_or(|statement| statement.certificate().map(|each| &each.checkpoint) == checkpoint);
                 ensure(is_covered, ProofError::Invalid("the receipt's statement is not at the record's checkpoint"))?;
             }
+        }
+        // The statement of a receipt holds no signed request from before its checkpoint.
+        if let Some(statement) = &mut statement {
+            let auditor = Auditor { genesis: &self.genesis, group: *statement.group(), verifier };
+            statement.verified_sales.add_record(&auditor, &self.record)?;
         }
         Ok(self.replace_statement(statement))
     }

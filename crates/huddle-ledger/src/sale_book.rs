@@ -3,11 +3,11 @@
 //! Invariants: a sale is paid only against its customer's and the issuer's signatures, and at most once. Only the stall's
 //! statements and the customer's own endorsed receipt can reduce it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    Account, AccountId, Amount, Balance, DepositTotal, GroupId, Name, PaymentSource, PublicKey, SaleId, SaleRequest,
-    SaleResult, SourceFingerprint, SourceGrant, TicketDraws, TicketReturns,
+    Account, AccountId, Amount, Balance, DepositTotal, DirectVerifier, GroupId, Name, PaymentSource, PublicKey, SaleId,
+    SaleRequest, SaleResult, SourceFingerprint, SourceGrant, TicketDraws, TicketReturns,
 };
 
 use crate::sales::TAKINGS;
@@ -123,6 +123,28 @@ impl SaleBook {
         }
         if matches!(receipt.result, SaleResult::Applied { .. }) && (receipt.is_endorsed || !is_contradicted) {
             claim.receipt_refund = Some(claim.receipt_refund.unwrap_or(returned).min(returned));
+        }
+    }
+
+    /// Takes the grants that no file holds from `sources`, which the operator has issued. A request omits the grant of a source
+    /// that the stall already knows.
+    pub fn add_missing_grants(
+        &mut self,
+        statement: &VerifiedStatement,
+        sources: impl Iterator<Item = (PaymentSource, SourceGrant)>,
+    ) {
+        let group = statement.group();
+        let claims = self.claims.iter().filter(|(id, _)| self.requests.contains_key(id));
+        let drawn = claims.flat_map(|(id, claim)| claim.net_draws.iter().zip(&self.requests[id].terms.draws));
+        let missing = drawn.filter(|((fingerprint, _), _)| !self.grants.contains_key(fingerprint));
+        let missing_sources = BTreeSet::from_iter(missing.map(|(_, draw)| draw.source));
+        if missing_sources.is_empty() {
+            return;
+        }
+        for (source, grant) in sources.filter(|(source, _)| missing_sources.contains(source)) {
+            if grant.verify(statement.genesis(), group, &source, &DirectVerifier) {
+                self.grants.insert(source.compute_fingerprint(group), grant);
+            }
         }
     }
 

@@ -138,6 +138,13 @@ impl Statement {
         Self { known_stalls: Some(known_stalls), ..self }
     }
 
+    /// Adds the signature of the exporter, which holds `key`, to the known stalls. All staff share the vendor's key, so only
+    /// this shows which device made that list.
+    pub fn countersign_known_stalls(mut self, key: &SecretKey) -> Self {
+        self.known_stalls.iter_mut().for_each(|known_stalls| known_stalls.countersign(key));
+        self
+    }
+
     fn compute_digest(&self) -> Hash {
         let checkpoint = self.chain.last().map(|certificate| &certificate.checkpoint);
         Hash::compute("huddle/statement", &(&self.genesis, checkpoint, self.events.as_bytes()))
@@ -164,7 +171,7 @@ impl Statement {
             auditor.audit_active_accounts(&state)?;
             Ledger::from_checkpoint(self.genesis.clone(), checkpoint, state, ledger_verifier)
         };
-        ledger.attach_sales_index(self.sales.decode_index()?)?;
+        ledger.attach_sales_index(self.sales.decode_index(ledger.state.sales.head.length)?)?;
         let tail_records = self.events.replay(&mut ledger, verifier, REPLAY_TIMEOUT)?;
         let tail_voters = ledger.roster().voters.iter().filter(|_| !tail_records.is_empty()).map(|voter| voter.key);
         let is_signed_by_founder_only = (self.chain.iter().flat_map(Certificate::get_signers))
@@ -185,6 +192,7 @@ impl Statement {
         ensure(self.exporter.is_none_or(is_signed), ProofError::Invalid("the exporter's signature does not verify"))?;
         if let Some(known_stalls) = &self.known_stalls {
             known_stalls.verify((&self.genesis, &self.compute_digest()), verifier)?;
+            known_stalls.verify_countersignature(self.exporter.map(|(key, _)| key), verifier)?;
         }
         let verified_sales =
             self.sales.verify(&auditor, sales_index, &tail_records, &list_accounts(&state, &self.archived))?;
@@ -267,20 +275,26 @@ impl VerifiedStatement {
         self.is_receipt || self.source.is_ticket_evidence || !self.get_exporter().is_none_or(is_staff_key)
     }
 
-    /// Lists the key and the name of each current or former staff device of a vendor's stall, except its founder. Each holds
-    /// the vendor's secret key, and may have opened another stall. An archive lists none.
+    /// Lists the key and the name of each current or former staff device of a vendor's stall, except its founder unless that
+    /// has left. Each holds the vendor's secret key, and may have opened another stall.
     pub fn list_other_staff(&self) -> Vec<(PublicKey, Name)> {
         let genesis = self.genesis();
-        if !genesis.is_v5() || genesis.extension.vendor.is_none() {
+        if genesis.extension.vendor.is_none() {
             return Vec::new();
         }
+        let accounts = self.list_accounts();
+        // All staff are hosts. A host that has left keeps that entry when it rejoins as a customer, or is archived.
+        let former_hosts = self.state.v4_extension.former_hosts.iter().map(|(_, key)| *key);
         // A ticket holder who may vote is no customer, so only the host role identifies staff there.
-        let is_staff = |account: &Account| {
-            self.state.hosts.contains_key(&account.id)
-                || !account.extension.is_customer && !genesis.extension.can_ticket_holders_vote
-        };
-        let staff = self.list_accounts().into_iter().filter(|each| is_staff(each) && each.key != genesis.founder);
-        staff.map(|account| (account.key, account.name.clone())).collect()
+        let members = (accounts.iter())
+            .filter(|account| !account.extension.is_customer && !genesis.extension.can_ticket_holders_vote)
+            .map(|account| account.key);
+        let others = members.chain(self.state.hosts.values().copied()).filter(|&key| key != genesis.founder);
+        let mut staff = BTreeMap::from_iter(others.chain(former_hosts).map(|key| (key, Name::default())));
+        for account in accounts {
+            staff.entry(account.key).and_modify(|name| *name = account.name.clone());
+        }
+        staff.into_iter().collect()
     }
 
     /// Returns the sale whose receipt this statement stands for, if it does.

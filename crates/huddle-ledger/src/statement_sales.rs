@@ -14,7 +14,7 @@ use serde_with::{As, base64::Base64};
 
 use crate::audit::Auditor;
 use crate::execution::ensure;
-use crate::{AuditError, ProofError, SalesIndex};
+use crate::{AuditError, MAX_SALES_INDEX_LENGTH, ProofError, SalesIndex};
 
 /// How many requests have their signatures checked together. A longer batch is hardly cheaper per signature.
 const BATCH_REQUEST_COUNT: usize = 256;
@@ -64,8 +64,13 @@ impl StatementSales {
         self.requests = Vec::new();
     }
 
-    pub fn decode_index(&self) -> Result<SalesIndex, ProofError> {
-        iter_decoded::<IndexEntry>(&self.entries).collect()
+    /// Fails if the index has over `certified_length` entries, without decoding those.
+    pub fn decode_index(&self, certified_length: u32) -> Result<SalesIndex, ProofError> {
+        let mut entries = iter_decoded::<IndexEntry>(&self.entries);
+        let max_length = certified_length.min(MAX_SALES_INDEX_LENGTH) as usize;
+        let index = entries.by_ref().take(max_length).collect::<Result<_, _>>()?;
+        ensure(entries.next().is_none(), ProofError::Invalid("the sales index exceeds its certified length"))?;
+        Ok(index)
     }
 
     /// Audits `index`, which is that after `tail_records`, against the requests and against `accounts`.
@@ -150,6 +155,13 @@ impl VerifiedSales {
         }
         self.requests.insert(id, request);
         Ok(())
+    }
+
+    /// Adds the request of `record`, if that is an applied sale, once its signatures verify.
+    pub fn add_record(&mut self, auditor: &Auditor, record: &LogRecord) -> Result<(), AuditError> {
+        let Some(request) = find_applied_request(record) else { return Ok(()) };
+        ensure(request.verify_signatures(auditor.genesis, &auditor.group, auditor.verifier), AuditError::Sale)?;
+        self.insert_request(auditor, request.clone())
     }
 
     /// Returns the ids of the applied sales that have their request and its grants.

@@ -23,7 +23,11 @@ impl Settlement {
         });
         groups.filter_map(|group| {
             let founder = group.find_account(AccountId(0))?;
-            Some((group, founder.key, (i128::from(founder.owed_by_issuer) - founder.deposited).max(0)))
+            // What the founder has paid to others comes out of its own top-ups first.
+            let others = group.accounts.iter().filter(|account| account.key != founder.key);
+            let spent = others.map(|account| account.received).sum::<i128>().min(founder.spent.into());
+            let unspent_deposits = (founder.deposited - spent).max(0);
+            Some((group, founder.key, (i128::from(founder.owed_by_issuer) - unspent_deposits).max(0)))
         })
     }
 

@@ -5,14 +5,14 @@
 //! final statement, and each vendor that any input names needs one that it signed, because only that lists its other stalls.
 //!
 //! No clock dates that list. An *answer* is a statement that signs the operator's challenge, or for a replacement the
-//! ticket's block. Each device that opened a stall must answer, because only it knows what it opened next.
+//! ticket's block, with its exporter's own key. Each device that opened a stall must answer, because only it knows what it opened next.
 //! So must all other staff that a statement names, also in a lost stall: each can open a stall, and a standby does so
 //! unasked. Only the operator's declaration that the device is lost replaces its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use huddle_ledger::{Attestation, VerifiedStatement};
+use huddle_ledger::{Attestation, KnownStalls, VerifiedStatement};
 use huddle_types::{GroupId, Name, PublicKey, TimestampMs};
 use serde::Serialize;
 
@@ -65,7 +65,7 @@ impl fmt::Display for StaleSource {
             SourceId::Vendor(_) => {
                 write!(formatter, "STALE \"{name}\": the vendor may have a later stall")?;
                 for group in &self.unanswered_stalls {
-                    write!(formatter, "; the till of {group} has not answered (--lost-stall if it is gone)")?;
+                    write!(formatter, "; the till of {group} has not answered (--lost-stall if that device is gone)")?;
                 }
                 self.unanswered_devices.iter().try_for_each(|(key, name)| {
                     write!(
@@ -76,6 +76,10 @@ impl fmt::Display for StaleSource {
             }
         }
     }
+}
+
+fn is_countersigned(statement: &VerifiedStatement) -> bool {
+    statement.get_known_stalls().is_some_and(KnownStalls::is_countersigned)
 }
 
 fn is_old_staff_file(statement: &VerifiedStatement) -> bool {
@@ -152,21 +156,53 @@ impl Coverage<'_> {
         self.shows_block(statement) || known_stalls.get_attestation().is_some_and(is_attested)
     }
 
+    /// Returns the devices that have answered with their own keys in `copies`, which name `device_count` devices.
+    fn list_answering_devices(&self, copies: &[&VerifiedStatement], device_count: usize) -> BTreeSet<PublicKey> {
+        // The files of release 0.5 have no countersignature. A vendor's only device has nobody to answer in its name.
+        let is_old_challenge =
+            self.lost_ticket.is_none() && self.terms.challenge.is_some_and(|each| !each.requires_countersignature());
+        let is_from_exporter =
+            |copy: &VerifiedStatement| device_count <= 1 || is_old_challenge || is_countersigned(copy);
+        let answers = copies.iter().filter(|copy| self.is_answer(copy) && is_from_exporter(copy));
+        answers.filter_map(|copy| copy.get_exporter()).collect()
+    }
+
+    /// Returns whether declaring the stall `group` lost in this run declares its `founder` lost too. An earlier declaration says
+    /// nothing about a device that must answer now, and a till that has exported its archive has outlived that stall.
+    fn is_till_lost(&self, (group, founder): (GroupId, PublicKey), copies: &[&VerifiedStatement]) -> bool {
+        let is_own_archive = |copy: &&VerifiedStatement| {
+            *copy.group() == group
+                && !copy.genesis().is_v5()
+                && copy.get_exporter() == Some(founder)
+                && is_countersigned(copy)
+        };
+        self.terms.newly_lost_groups.contains(&group) && !copies.iter().any(is_own_archive)
+    }
+
     /// Returns `None` if `vendor` has answered, and otherwise the founders and other staff that have not. `copies` are its files.
-    fn find_missing_answers(&self, vendor: &Vendor, copies: &[&VerifiedStatement]) -> Option<MissingAnswers> {
-        let answers = Vec::from_iter(copies.iter().filter(|copy| self.is_answer(copy)));
-        let (last_stalls, staff) = (
-            self.stalls.list_last_stalls(&vendor.key),
-            Vec::from_iter(copies.iter().flat_map(|copy| copy.list_other_staff())),
-        );
-        let devices = BTreeSet::from_iter(answers.iter().filter_map(|copy| copy.get_exporter()));
-        let is_missing = |key: &PublicKey| !devices.contains(key) && !self.terms.lost_devices.contains(key);
-        let (mut missing, mut lost_devices) = (MissingAnswers::default(), self.terms.lost_devices.clone());
-        for (group, founder) in last_stalls {
-            if self.terms.lost_groups.contains(&group) {
-                lost_devices.insert(founder);
-            } else if is_missing(&founder) && staff.iter().all(|(key, _)| *key != founder) {
+    /// Adds each till that counts as lost with its stall to `lost_devices`.
+    fn find_missing_answers(
+        &self,
+        vendor: &Vendor,
+        copies: &[&VerifiedStatement],
+        lost_devices: &mut Vec<PublicKey>,
+    ) -> Option<MissingAnswers> {
+        let last_stalls = self.stalls.list_last_stalls(&vendor.key);
+        let mut staff = Vec::from_iter(copies.iter().flat_map(|copy| copy.list_other_staff()));
+        let staff_keys = BTreeSet::from_iter(staff.iter().map(|&(key, _)| key));
+        let keys = BTreeSet::from_iter(last_stalls.iter().map(|&(_, key)| key).chain(staff_keys.iter().copied()));
+        let answering_keys = self.list_answering_devices(copies, keys.len());
+        let is_missing = |key: &PublicKey| !answering_keys.contains(key) && !self.terms.lost_devices.contains(key);
+        let mut missing = MissingAnswers::default();
+        for &(group, founder) in last_stalls.iter().filter(|(_, key)| is_missing(key) && !staff_keys.contains(key)) {
+            let own_stalls = last_stalls.iter().filter(|(_, key)| *key == founder);
+            let is_lost = |group: &GroupId| self.terms.lost_groups.contains(group);
+            if !is_lost(&group) {
                 missing.stalls.push(group);
+            } else if !own_stalls.clone().any(|&stall| self.is_till_lost(stall, copies)) {
+                staff.push((founder, "till".parse().expect("the name is valid")));
+            } else if own_stalls.clone().all(|(group, _)| is_lost(group)) && !lost_devices.contains(&founder) {
+                lost_devices.push(founder);
             }
         }
         for (key, name) in staff.into_iter().filter(|(key, _)| is_missing(key)) {
@@ -176,10 +212,11 @@ impl Coverage<'_> {
             }
         }
         // Staff who have outlived a lost till may have reopened its stall.
+        let is_lost = |key: PublicKey| lost_devices.contains(&key) || self.terms.lost_devices.contains(&key);
         let has_other_staff = (copies.iter().filter(|copy| copy.get_known_stalls().is_some()))
-            .any(|copy| copy.get_exporter().is_none_or(|key| !lost_devices.contains(&key)));
-        (!missing.stalls.is_empty() || !missing.devices.is_empty() || answers.is_empty() && has_other_staff)
-            .then_some(missing)
+            .any(|copy| !copy.get_exporter().is_some_and(is_lost));
+        let has_answer = copies.iter().any(|copy| self.is_answer(copy));
+        (!missing.stalls.is_empty() || !missing.devices.is_empty() || !has_answer && has_other_staff).then_some(missing)
     }
 
     /// Reports each vendor that is unlisted, missing, lost or stale. It must follow [`Self::report_stalls`].
@@ -216,7 +253,7 @@ impl Coverage<'_> {
                 // The stall itself is reported.
                 None
             } else if self.requires_answers() {
-                self.find_missing_answers(vendor, &copies)
+                self.find_missing_answers(vendor, &copies, &mut settlement.lost_devices)
             } else {
                 (export.is_some() && !has_final_export).then(MissingAnswers::default)
             };

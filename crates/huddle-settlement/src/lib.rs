@@ -64,7 +64,8 @@ pub struct Terms {
     pub vendors: Vec<Vendor>,
     /// The stalls whose staff can no longer save a statement. Their files, if any, count as final.
     pub lost_groups: BTreeSet<GroupId>,
-    /// The `lost_groups` that the operator has declared in this run. If one of them is in no other input, and one vendor has no
+    /// The `lost_groups` that the operator has declared in this run. If the run needs answers, the till of each counts as
+    /// lost too. If one of them is in no other input, and one vendor has no
     /// file, it counts as that vendor's.
     pub newly_lost_groups: BTreeSet<GroupId>,
     /// The keys of the vendors that need no statement, because they have none to hand in.
@@ -110,7 +111,7 @@ pub struct Settlement {
     pub stale_sources: Vec<StaleSource>,
     /// The [`Terms::lost_groups`] that any other input names.
     pub lost_stalls: Vec<GroupId>,
-    /// The [`Terms::lost_devices`] that a file names as staff.
+    /// The [`Terms::lost_devices`] that a file names as staff, and the tills that [`Terms::newly_lost_groups`] exempt.
     pub lost_devices: Vec<PublicKey>,
     /// False if a stall that no file names may have drawn from the tickets, or if [`IncompleteReason::may_hide_sales`] holds
     /// for any reason. To exclude such a stall, the terms must list the payees, and each vendor must have signed

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use huddle_ledger::{HistoryConflict, SaleBook, SaleConflict, UnpaidSales, VerifiedStatement};
-use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, SaleId, TimestampMs, codec};
+use huddle_types::{AccountId, Certificate, Fingerprint, GroupId, Name, SaleId, Ticket, TimestampMs, TopUp, codec};
 use serde::{Serialize, Serializer};
 
 use crate::Terms;
@@ -138,6 +138,11 @@ impl Selection {
         });
         let mut sales = SaleBook::new(&copies);
         let mut selection = Self::merge_accounts(copies, terms, is_final);
+        let top_ups = terms.issued_top_ups.iter().map(TopUp::to_source);
+        sales.add_missing_grants(
+            &selection.statement,
+            terms.issued_tickets.iter().map(Ticket::to_source).chain(top_ups),
+        );
         selection.unpaid_sales = sales.add_accounts(&mut selection.statement);
         selection.applied_sales = sales.list_applied_ids();
         let missing_count = selection.unpaid_sales.missing_count;

@@ -9,7 +9,23 @@ use crate::text_form::define_text_form;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge(pub [u8; 10]);
 
+/// Starts a challenge whose answers must be countersigned.
+const COUNTERSIGNATURE_MARKER: [u8; 2] = *b"D1";
+
 impl Challenge {
+    /// Returns the operator's challenge, which each device must answer with its own key. `random_bytes` must be unpredictable.
+    pub fn from_random_bytes(random_bytes: [u8; 8]) -> Self {
+        let mut bytes = [0; 10];
+        bytes[..2].copy_from_slice(&COUNTERSIGNATURE_MARKER);
+        bytes[2..].copy_from_slice(&random_bytes);
+        Self(bytes)
+    }
+
+    /// Returns false for a challenge of release 0.5, whose stored answers have only the vendor's signature.
+    pub fn requires_countersignature(&self) -> bool {
+        self.0.starts_with(&COUNTERSIGNATURE_MARKER)
+    }
+
     /// Returns the challenge of a collector's run that the operator gave none. An answer to it has no use after that run.
     pub fn from_nonce(nonce: [u8; 6]) -> Self {
         let mut bytes = [0; 10];

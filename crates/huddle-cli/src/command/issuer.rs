@@ -99,7 +99,7 @@ pub struct IssueOptions {
 pub struct SigningOptions {
     /// The file from `huddle issuer create-key`
     #[arg(long = "key", env = "HUDDLE_ISSUER_KEY_FILE", value_name = "FILE")]
-    key_file: PathBuf,
+    pub key_file: PathBuf,
     /// The currency's code, which must be the same for tickets, vendors and groups
     #[arg(long, default_value_t = GroupSettings::default().currency, value_name = "CODE")]
     currency: String,
@@ -129,7 +129,7 @@ impl IssuerCommand {
             }
             Self::ShowKey { key_file } => print_key(huddle_node::load_key(&key_file)?),
             Self::Challenge { qr } => {
-                let text = Challenge(rand::random()).to_string();
+                let text = Challenge::from_random_bytes(rand::random()).to_string();
                 let image = if qr { render_qr_code(&text)? } else { String::new() };
                 context.output.print_value(&json!({ "challenge": text }), image + &text)
             }

@@ -163,9 +163,13 @@ impl ReissueCommand {
         }
         let revocation = TicketRevocation::sign(lost_key, &issuer);
         let stale_text = Vec::from_iter(stale_sources.iter().map(describe_stale_source)).join("\n");
+        // Both outcomes print the order, so each later block list must have it.
+        let decisions = Decisions { blocked_tickets: [lost_key].into(), ..Decisions::default() };
         if !stale_sources.is_empty() && !self.accept_stale {
+            drop(directory_lock);
+            self.lost.select_decision_file().record_decisions(decisions);
             let message = format!(
-                "ticket {lost_key} may have paid more than --statements shows:\n{stale_text}\nHave the staff of each open \
+                "ticket {lost_key} may have paid more than --statements shows:\n{stale_text}\nThe ticket now counts as blocked. Have the staff of each open \
                  stall run `huddle ticket block {revocation}` and then save a new statement. So must each till whose \
                  stall is closed. Or pass --accept-stale, and bear \
                  what the ticket has paid since"
@@ -176,10 +180,10 @@ impl ReissueCommand {
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
         // The decisions may be in the directory of the tickets, whose lock is not reentrant.
         drop(directory_lock);
-        let decisions = self.losses.select_applied(&lost_stalls, &lost_devices, &lost_vendors);
-        if !decisions.is_empty() {
-            self.lost.select_decision_file().record_decisions(decisions);
-        }
+        let losses = self.losses.select_applied(&lost_stalls, &lost_devices, &lost_vendors);
+        self.lost
+            .select_decision_file()
+            .record_decisions(Decisions { blocked_tickets: decisions.blocked_tickets, ..losses });
 
         let (amount, block) = (lost.currency.format_money(remainder), replacement.revocation.to_string());
         // The lost device spends a contested refund again if it saw the history with that refund.

@@ -32,7 +32,7 @@ impl LookupCommand {
                 format_time(each.paid_before_ms),
                 format!("{}{} ({:.8})", each.name, if each.is_verified { "" } else { ", not verified" }, each.group),
                 each.position.map(|position| position.to_string()).unwrap_or_default(),
-                each.currency.format_money(each.amount),
+                if each.is_incomplete { "unknown".to_owned() } else { each.currency.format_money(each.amount) },
                 each.currency.format_money(each.refunded),
                 each.memo.to_string(),
             ]

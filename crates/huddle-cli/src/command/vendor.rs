@@ -14,6 +14,8 @@ use super::issuer::SigningOptions;
 use super::issuer::control_totals::{check_row_count, is_total_word};
 use super::membership::render_qr_code;
 use super::output::build_error;
+use super::settle::decisions::DecisionsOption;
+use super::settle::single_vendors::record_vendor;
 use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_same_name, is_unambiguous_text};
 
 const NAME_COLUMN: &str = "name";
@@ -23,7 +25,7 @@ const NAME_COLUMN: &str = "name";
 #[command(after_help = "Examples:\n  huddle issuer vendor \"Tia's Tacos\" --key issuer.key --qr\n  \
                         huddle issuer vendor --csv applications.csv --output vendors.csv --key issuer.key")]
 pub struct VendorCommand {
-    /// The stall's name, which customers see as verified
+    /// The stall's name, which customers see as verified. The vendor is listed in huddle-vendors.csv, beside --decisions
     #[arg(required_unless_present = "csv", conflicts_with_all = ["csv", "output_file"])]
     name: Option<String>,
     #[command(flatten)]
@@ -48,6 +50,8 @@ pub struct VendorCommand {
     /// Also draw the text as a QR code
     #[arg(long, conflicts_with = "csv")]
     qr: bool,
+    #[command(flatten)]
+    decisions: DecisionsOption,
 }
 
 impl VendorCommand {
@@ -83,6 +87,9 @@ impl VendorCommand {
         }
         let name = Name::parse_required(self.name.as_deref().unwrap_or_default());
         let identity = issue(name.map_err(|error| build_error("invalid_argument", format!("invalid name: {error}")))?);
+        if let Err(error) = record_vendor(&self.decisions.select_file(&self.signing.key_file), &identity) {
+            eprintln!("warning: the vendor is not listed: {error:#}; add its text to a --vendors file");
+        }
         let image = if self.qr { render_qr_code(&identity.to_string())? } else { String::new() };
         let view = json!({ "name": identity.name, "vendor_key": identity.get_key(), "vendor": identity.to_string() });
         context.output.print_value(&view, image + &identity.to_string())

@@ -11,6 +11,7 @@ mod disputes;
 mod dissolution;
 mod failed_writes;
 mod festival;
+mod final_batches;
 mod full_disk;
 mod gates;
 mod intent;

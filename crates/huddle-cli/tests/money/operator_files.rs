@@ -243,7 +243,7 @@ async fn lost_stall_without_a_file_is_accepted_once_for_all_later_commands() {
     assert_eq!(output.expect_json(0)["amount"], 10_000);
     assert_eq!(
         Vec::from_iter(festival.operator.read_csv("huddle-decisions.csv").iter().map(|row| &row["id"])),
-        [&lost_id]
+        [&festival.ticket["ticket_key"], &lost_id]
     );
     assert!(festival.run_settle("").await.expect_text(0).contains(&format!("LOST stall {lost_id}")));
 }

@@ -161,6 +161,10 @@ async fn files_verify_and_settle_as_they_did() {
     }
     let fixture = Fixture::unpack(&["v4.1"]).await;
     // Sam and Vic's vendor has no closing statement, so only its stalls are reported.
+    // Sam is also staff of Vic's stall, and has not signed the challenge.
+    let key = fixture.read_json("market/statements/Sam.json")["proof"]["statement"]["exporter"][0].take();
+    let decisions = format!("decision,id\nlost_device,{}\n", key.as_str().unwrap());
+    std::fs::write(fixture.0.directory.path().join("decisions.csv"), decisions).unwrap();
     let mut settlement = fixture.settle_market(&["Uma"]).await;
     // Release 0.4.1 listed the reserved value of the blocked ticket as its leftover: bug 804.
     let book = &mut settlement["currencies"][0];

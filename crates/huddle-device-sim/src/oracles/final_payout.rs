@@ -91,7 +91,7 @@ pub fn check_final_batch(world: &mut World, mut earlier_files: Vec<VerifiedState
     if world.rng.random_bool(0.5) {
         staff.swap_remove(world.rng.random_range(0..staff.len()));
     }
-    let challenge = Challenge(world.rng.random());
+    let challenge = Challenge::from_random_bytes(world.rng.random());
     (terms.challenge, terms.paid_groups) = (Some(challenge), journal.list_groups());
     let answers = Vec::from_iter(staff.into_iter().flat_map(|user| collect_answers(world, user, challenge)));
     let files = [&earlier_files[..], &answers].concat();

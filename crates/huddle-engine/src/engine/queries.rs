@@ -418,6 +418,11 @@ impl Engine {
         read_vendor_identity(self.node())
     }
 
+    /// Like [`Self::get_vendor_identity`], also for former staff that has returned as a customer.
+    pub fn get_retained_vendor_identity(&self) -> Result<Option<VendorIdentity>> {
+        crate::vendor::read_retained_vendor_identity(self.node())
+    }
+
     /// Keeps the statement of a returning node, before its first input can extend the ledger.
     pub(super) fn retain_reported_statement(&mut self) {
         if !self.is_caught_up() && self.report.retained_statement.is_none() {

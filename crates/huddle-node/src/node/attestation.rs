@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use huddle_engine::{Engine, Error as EngineError, StatementView};
-use huddle_ledger::{Attestation, attest_statement};
+use huddle_ledger::{Attestation, attest_statement, countersign_statement};
 use huddle_types::{BlockList, Challenge, DirectVerifier, PublicKey, TicketRevocation};
 
 use super::Node;
@@ -17,7 +17,7 @@ impl Node {
         self.preview_statement(group, challenge).inspect(|view| group.record_saved_statement(view))
     }
 
-    /// Calls [`Engine::export_statement`]. On a vendor's staff, the file also signs the operator's `challenge` and the
+    /// Calls [`Engine::export_statement`]. On a vendor's current or former staff, the file also signs the operator's `challenge` and the
     /// ticket blocks that this device holds. It fails if `challenge` is given on any other device, or on a
     /// [retired](Self::retire_device) one, which does not know the stalls of its successor.
     pub fn preview_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
@@ -31,7 +31,7 @@ impl Node {
                 None => group.update(Engine::export_statement),
             };
         }
-        let Some(identity) = group.read(|engine, _| engine.get_vendor_identity())? else {
+        let Some(identity) = group.read(|engine, _| engine.get_retained_vendor_identity())? else {
             return match challenge {
                 Some(_) => Err(EngineError::PermissionDenied { role: "vendor's staff" }.into()),
                 None => self.export_kitty_statement(group),
@@ -40,7 +40,8 @@ impl Node {
         // The blocks are read first, so that a stall which the statement does not list has inherited them.
         let attestation = Attestation { challenge, blocked_tickets: self.list_revoked_keys(&identity.issuer) };
         let view = group.update(Engine::export_statement)?;
-        let file = attest_statement(&view.file, attestation, &identity.seed.to_secret_key());
+        let file = attest_statement(&view.file, attestation, &identity.seed.to_secret_key())
+            .and_then(|file| countersign_statement(&file, &self.device.context.secret_key));
         Ok(StatementView { file: file.unwrap_or(view.file), ..view })
     }
 

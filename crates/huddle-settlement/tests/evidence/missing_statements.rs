@@ -17,6 +17,11 @@ fn create_challenge_terms() -> Terms {
     Terms { challenge: Some(CHALLENGE), ..create_vendor_terms() }
 }
 
+/// Returns the terms of a run with the challenge in which the operator declares `group` lost, and with it its till.
+fn declare_lost_stall(group: GroupId) -> Terms {
+    Terms { lost_groups: [group].into(), newly_lost_groups: [group].into(), ..create_challenge_terms() }
+}
+
 /// Returns the statement of the device `exporter`, which knows no other stall. Its clock is centuries ahead.
 fn export_answer(stall: &TestGroup, exporter: AccountId, attestation: Attestation) -> VerifiedStatement {
     let vendor_key = issue_identity("Tacos").seed.to_secret_key();
@@ -160,9 +165,7 @@ fn open_statement_of_an_archives_staff_completes_a_settlement_only_as_a_lost_sta
     assert_eq!(compute_leftover(&[&file], &create_vendor_terms()), Ok((10, vec![SourceId::Stall(group)])));
     assert!(settle_files(&[&file], &Terms { lost_groups: [group].into(), ..create_vendor_terms() }).is_complete());
     assert!(!settle_files(&[&file], &create_challenge_terms()).is_complete());
-    assert!(
-        settle_files(&[&file], &Terms { lost_groups: [group].into(), ..create_challenge_terms() }).are_leftovers_final
-    );
+    assert!(settle_files(&[&file], &declare_lost_stall(group)).are_leftovers_final);
     assert!(!settle_files(&[&customer_file], &create_terms()).is_complete());
 }
 
@@ -345,7 +348,7 @@ fn answer_of_former_staff_does_not_replace_that_of_the_till() {
     assert_eq!((settlement.are_leftovers_final, &settlement.stale_sources[0].unanswered_stalls), (false, &vec![group]));
     assert!(settle_files(&[&till_file, &staff_file], &create_challenge_terms()).are_leftovers_final);
 
-    let lost_terms = Terms { lost_groups: [group].into(), ..create_challenge_terms() };
+    let lost_terms = declare_lost_stall(group);
     assert!(settle_files(&[&staff_file], &lost_terms).are_leftovers_final);
     assert!(!settle_files(&[&export_answer(&stall, staff, Attestation::default())], &lost_terms).are_leftovers_final);
 }
@@ -373,7 +376,7 @@ fn standby_of_a_lost_stall_must_answer() {
     let mut stall = open_stall(0);
     let standby = stall.join_by_invite();
     let (till_file, key) = (export_statement(&mut stall, FOUNDER), stall.get_account(standby).key);
-    let terms = Terms { lost_groups: [*till_file.group()].into(), ..create_challenge_terms() };
+    let terms = declare_lost_stall(*till_file.group());
     let settlement = settle_files(&[&till_file], &terms);
     assert!(!settlement.are_leftovers_final);
     assert_eq!(Vec::from_iter(settlement.stale_sources[0].unanswered_devices.keys()), [&key]);
@@ -385,7 +388,10 @@ fn standby_of_a_lost_stall_must_answer() {
     let terms = Terms { lost_devices: [key, derive_operator_key().get_public_key()].into(), ..terms };
     assert_eq!(compute_leftover(&[&till_file], &terms), Ok((50, vec![])));
     let settlement = settle_files(&[&till_file], &terms);
-    assert_eq!((settlement.are_leftovers_final, settlement.lost_devices), (true, vec![key]));
+    assert_eq!(
+        (settlement.are_leftovers_final, settlement.lost_devices),
+        (true, vec![key, stall.get_account(FOUNDER).key])
+    );
 }
 
 /// Bug 1810.

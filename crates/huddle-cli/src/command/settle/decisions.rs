@@ -8,6 +8,7 @@ use anyhow::Result;
 use huddle_settlement::{Terms, Vendor};
 use huddle_types::{GroupId, PublicKey};
 
+use super::single_vendors::add_recorded_vendors;
 use crate::command::files::{is_header_only, lock_parent_directory, read_sheet, write_file};
 use crate::command::issuer::parse_id;
 use crate::spreadsheet::encode_sheet;
@@ -124,7 +125,7 @@ impl DecisionFile {
 }
 
 impl Decisions {
-    /// Adds the decisions of `files` and of `options` to `terms`.
+    /// Adds the decisions of `files` and of `options` to `terms`, and the vendors that are listed beside `files`.
     pub fn apply_files(files: &[DecisionFile], options: &LossOptions, terms: &mut Terms) -> Result<()> {
         for file in files {
             let decisions = file.read_decisions()?;
@@ -138,7 +139,7 @@ impl Decisions {
         terms.lost_groups.extend(&options.lost_stalls);
         terms.lost_devices.extend(&options.lost_devices);
         terms.lost_vendors.extend(&options.lost_vendors);
-        Ok(())
+        add_recorded_vendors(files, terms)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -157,8 +158,8 @@ impl Decisions {
 
 #[derive(clap::Args)]
 pub struct LossOptions {
-    /// A stall that no staff device has any more: the files that you have of it, if any, count as all of its sales. The
-    /// decision is recorded for later commands; may be repeated
+    /// A stall that no staff device has any more: the files that you have of it, if any, count as all of its sales. With
+    /// --challenge, or for a reissue, this also declares its till lost. The decision is recorded for later commands; may be repeated
     #[arg(long = "lost-stall", value_name = "GROUP_ID", value_parser = parse_id::<GroupId>)]
     pub lost_stalls: Vec<GroupId>,
     /// A staff device that cannot save a statement: it need not answer, and sales at a stall that only it knows stay on
@@ -186,9 +187,13 @@ impl LossOptions {
     /// Returns those of these decisions that a settlement has applied, and warns of the others.
     pub fn select_applied(&self, stalls: &[GroupId], devices: &[PublicKey], vendors: &[Vendor]) -> Decisions {
         let vendor_keys = Vec::from_iter(vendors.iter().map(|vendor| vendor.key));
+        let mut lost_devices =
+            select_ids(&self.lost_devices, devices, "--lost-device", "no statement names it as staff");
+        // `devices` includes the tills that are lost with their stalls.
+        lost_devices.extend(devices.iter().filter(|_| !self.lost_stalls.is_empty()));
         Decisions {
             lost_stalls: select_ids(&self.lost_stalls, stalls, "--lost-stall", "no other input names it"),
-            lost_devices: select_ids(&self.lost_devices, devices, "--lost-device", "no statement names it as staff"),
+            lost_devices,
             lost_vendors: select_ids(&self.lost_vendors, &vendor_keys, "--lost-vendor", "it is no missing vendor"),
             ..Decisions::default()
         }

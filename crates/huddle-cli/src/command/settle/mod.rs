@@ -5,6 +5,7 @@ pub mod decisions;
 pub mod inputs;
 pub mod lists;
 mod sheets;
+pub mod single_vendors;
 pub mod staleness;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,168 @@
+//! Over all batches no value is paid twice, and no lost file stops the payouts for good.
+
+use huddle_types::SaleResult;
+
+use super::*;
+use crate::operator_files::get_error_message;
+
+/// Returns a stall without a vendor identity whose founder has taken 15.00 of the top-up of account 1. stalls.csv lists it.
+fn take_top_up(event: &Event) -> TestGroup {
+    let mut stall = event.found_stall(1, false);
+    let member = stall.join_by_invite();
+    event.redeem_top_up(&mut stall, member, 2000);
+    stall.submit_operation(member, Operation::new_transfer(FOUNDER, 1500)).unwrap();
+    event.write_list("stalls.csv", "group", [stall.ledger.group()]);
+    stall
+}
+
+/// Bug 2203.
+#[tokio::test]
+async fn takings_are_paid_once_whichever_batch_lists_the_stall() {
+    for is_listed_first in [true, false] {
+        let event = Event::create().await;
+        event.close_listed_stall();
+        let mut stall = take_top_up(&event);
+        event.close_stall("bar", &mut stall);
+        if is_listed_first {
+            event.run_payout("--stalls stalls.csv").await.expect_text(0);
+            assert!(get_error_message(event.run_final_payout("--json").await, "invalid_argument").contains("--stalls"));
+            event.run_final_payout(&format!("--lost-stall {}", stall.ledger.group())).await.expect_text(0);
+        } else {
+            event.run_final_payout("").await.expect_text(0);
+        }
+        event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+        assert_eq!(event.sum_payments(get_key(FOUNDER)), 1500);
+    }
+}
+
+/// Bug 2204.
+#[tokio::test]
+async fn takings_of_a_group_whose_ticket_holders_vote_are_paid_once_it_is_closed() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let (mut stall, bearer) = (event.found_stall(1, true), event.issue_ticket(1));
+    let camper = stall.join_by_ticket(&bearer).unwrap();
+    stall.pay_from_ticket(camper, &bearer, 0..3000, 3000).unwrap();
+    event.write_list("stalls.csv", "group", [stall.ledger.group()]);
+    event.save_answer("camp", &mut stall, FOUNDER);
+    let text = event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    stall.submit_operation(FOUNDER, Operation::new_transfer(camper, 2000)).unwrap();
+    event.close_stall("camp", &mut stall);
+    event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+    assert_eq!([FOUNDER, camper].map(|id| event.sum_payments(get_key(id))), [1000, 2000]);
+    assert!(text.contains("DEFERRED"), "{text}");
+}
+
+/// Bug 2644.
+#[tokio::test]
+async fn paid_takings_that_the_founder_spends_are_not_paid_to_their_recipient() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = take_top_up(&event);
+    event.save_answer("bar", &mut stall, FOUNDER);
+    event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    let recipient = stall.join_by_invite();
+    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 1500)).unwrap();
+    event.close_stall("bar", &mut stall);
+    let text = event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+    assert_eq!([FOUNDER, AccountId(1), recipient].map(|id| event.sum_payments(get_key(id))), [1500, 500, 0]);
+    assert!(text.contains(&format!("({}): 15.00 EUR", get_key(recipient))), "{text}");
+}
+
+/// Bug 2650.
+#[tokio::test]
+async fn only_the_unspent_top_up_of_a_founder_bears_no_commission() {
+    for (spent, expected) in [(1, 8499), (4000, 4500)] {
+        let event = Event::create().await;
+        event.close_listed_stall();
+        let mut stall = event.found_stall(1, false);
+        let staff = stall.join_by_invite();
+        event.redeem_top_up(&mut stall, FOUNDER, 4000);
+        stall.submit_operation(FOUNDER, Operation::new_transfer(staff, spent)).unwrap();
+        stall.sell(&event.get_source(1), 0..5000);
+        event.write_list("stalls.csv", "group", [stall.ledger.group()]);
+        event.close_stall("bar", &mut stall);
+        event.run_final_payout("--stalls stalls.csv --commission 10").await.expect_text(0);
+        assert_eq!(event.sum_payments(get_key(FOUNDER)), expected);
+    }
+}
+
+/// Bug 2212.
+#[tokio::test]
+async fn strangers_group_does_not_stop_the_payouts_when_it_takes_a_ticket_or_disappears() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = event.found_stall(1, false);
+    stall.join_by_invite();
+    event.save_answer("stranger", &mut stall, FOUNDER);
+    event.run_payout("").await.expect_text(0);
+    stall.sell(&event.get_source(1), 0..100);
+    event.save_answer("stranger", &mut stall, FOUNDER);
+    event.run_payout("").await.expect_text(0);
+    std::fs::remove_file(event.operator.get_path("statements/stranger.json")).unwrap();
+    event.run_payout("").await.expect_text(0);
+}
+
+/// Bug 2219.
+#[tokio::test]
+async fn statement_replaces_a_lost_receipt_unless_that_contradicted_it() {
+    for (refunded, exit_code) in [(0, 0), (400, 1)] {
+        let event = Event::create().await;
+        let (mut stall, source) = (event.open_stall("Tacos", 0), event.get_source(0));
+        let (position, request) = stall.sell(&source, 0..1000);
+        event.close_stall("tacos", &mut stall);
+        let receipt =
+            stall.sign_sale_receipt(&request, SaleResult::Applied { position, refunded }).endorse(&source.key);
+        event.save_file("receipt", Proof::SaleReceipt(Box::new(receipt)).to_json());
+        event.run_payout("").await.expect_text(0);
+        std::fs::remove_file(event.operator.get_path("statements/receipt.json")).unwrap();
+        event.run_payout("").await.expect_text(exit_code);
+        assert_eq!(event.sum_rows(|_| true), 1000 - refunded as i64);
+        event.run_payout(&format!("--lost-stall {}", stall.ledger.group())).await.expect_text(0);
+    }
+}
+
+/// Bug 2220.
+#[tokio::test]
+async fn paid_stall_whose_only_file_is_damaged_can_be_declared_lost() {
+    let event = Event::create().await;
+    let beer = event.issue_vendor("Beer");
+    event.write_list("vendors.csv", "vendor", [&event.issue_vendor("Tacos"), &beer]);
+    let mut stall = event.open_stall("Beer", 1);
+    stall.sell(&event.get_source(1), 0..100);
+    let (id, name) = (*stall.ledger.group(), format!("{:.16}-till", stall.ledger.group()));
+    event.save_answer(&name, &mut stall, FOUNDER);
+    event.run_payout("").await.expect_text(0);
+    event.save_file(&name, "{");
+    event.close_listed_stall();
+    let message = get_error_message(event.run_payout("--json").await, "invalid_argument");
+    assert!(message.contains(&format!("--lost-stall {id}")) && message.contains(&name), "{message}");
+    event.run_payout(&format!("--lost-stall {id}")).await.expect_text(0);
+    assert_eq!(event.sum_rows(|_| true), 1100);
+    event.run_final_payout(&format!("--lost-vendor {}", beer.get_key())).await.expect_text(0);
+    assert_eq!(event.sum_payments(event.get_ticket_key(0)), 4000);
+}
+
+#[tokio::test]
+async fn leftover_that_a_final_batch_has_paid_is_not_paid_to_a_later_replacement() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    event.run_final_payout("").await.expect_text(0);
+    event.run_reissue("--accept-stale").await.expect_json(0);
+    event.run_final_payout("").await.expect_text(0);
+    assert_eq!(event.sum_rows(|_| true), 10_000);
+}
+
+#[tokio::test]
+async fn batch_whose_csv_file_was_never_published_is_reported_as_new_once() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    event.run_payout("").await.expect_text(0);
+    // The state after an interruption between the two renames.
+    let [published, pending] =
+        ["batch-1.csv", ".batch-1.pending"].map(|name| event.operator.get_path(&format!("payouts/{name}")));
+    std::fs::rename(published, pending).unwrap();
+    assert!(event.run_payout("").await.expect_text(0).contains("pays 10.00 EUR"));
+    assert!(event.run_payout("").await.expect_text(0).contains("Nothing new to pay"));
+    assert_eq!(event.sum_rows(|_| true), 1000);
+}
