@@ -3,10 +3,10 @@
 //! Invariants:
 //! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries.
 //! - A held run has no effect until a voter's event orders it, exactly as if its author had sent it.
-//! - Only a node without a quorum starts an exchange, and a node whose group is ordering answers none.
+//! - Only a node without a quorum sends summaries unasked, and a node whose group is ordering answers none.
 //!
 //! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
-//! replies with its own summary.
+//! replies with its own summary. A holder that cannot order sends its runs unasked once the group may have a quorum.
 
 pub(crate) mod exchange;
 
@@ -33,6 +33,8 @@ const MAX_ENTRY_COUNT: Nonce = 64;
 const MAX_BATCH_BYTES: usize = 1000;
 /// A phone that wakes finds out about the missing quorum after this long, and so waits no longer for a summary.
 const SUMMARY_INTERVAL: Duration = STALL_TIMEOUT;
+/// A submitted run that is in no live event after this long is submitted again. A roster change drops unordered events.
+const RESUBMISSION_DELAY: Duration = STALL_TIMEOUT;
 /// Spreads the replies to one message, so that the first cancels the others.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
 /// All neighbors together use at most the inverse of this as a part of the group's airtime.
@@ -78,8 +80,10 @@ pub(crate) struct PendingPool {
     has_neighbor: bool,
     /// The time and the size of the last message. The wait that it causes shrinks when the neighbors leave.
     last_sent: (Instant, u32),
-    /// Since when this node can order items, and the runs that it has submitted since.
-    submission: Option<(Instant, BTreeSet<(AccountId, Nonce)>)>,
+    /// Since when this node can order items, and when it has last submitted each run since.
+    submission: Option<(Instant, BTreeMap<(AccountId, Nonce), Instant>)>,
+    /// When this node, which cannot order items, next sends its runs to the voters.
+    offer_at: Option<Instant>,
 }
 
 fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
@@ -136,6 +140,32 @@ impl PendingPool {
     pub fn has_foreign_runs(&mut self, ledger: &Ledger, own_account: AccountId) -> bool {
         self.prune_runs(ledger);
         self.iter_runs().any(|(account, _)| account != own_account)
+    }
+
+    /// Returns the first runs of other accounts than `own_account`, if it is time to send them to the voters. Later ones follow
+    /// once those are ordered. `is_needed` says that the group may have a quorum in which this node orders nothing.
+    pub fn poll_offer(
+        &mut self,
+        now: Instant,
+        own_account: AccountId,
+        is_needed: bool,
+        byte_interval: Duration,
+    ) -> Option<PendingMessage> {
+        let mut foreign_runs = self.runs.iter().filter(|((account, _), _)| *account != own_account).peekable();
+        if !is_needed || foreign_runs.peek().is_none() {
+            self.offer_at = None;
+            return None;
+        }
+        if now < *self.offer_at.get_or_insert(now + SUMMARY_INTERVAL) || !std::mem::take(&mut self.has_neighbor) {
+            return None;
+        }
+        let mut runs = Vec::new();
+        while let Some((_, run)) = foreign_runs.next_if(|_| codec::get_encoded_size(&runs) < MAX_BATCH_BYTES / 2) {
+            runs.push(run.clone());
+        }
+        let message = PendingMessage::Runs(runs);
+        self.offer_at = Some(now + SUMMARY_INTERVAL.max(byte_interval * codec::get_encoded_size(&message) as u32));
+        Some(message)
     }
 
     /// Returns the head of `account` after its runs.
@@ -299,23 +329,25 @@ impl PendingPool {
     }
 
     /// Returns the runs that this node should put into an event now, and when the next is due. `get_delay` returns how long
-    /// to leave the runs of an account to others, or `None` to leave them for now. A node that cannot order passes no
+    /// to leave the run of an account with an end nonce to others, or `None` to leave it for now. A node that cannot order passes no
     /// function.
     pub fn poll_items(
         &mut self,
         now: Instant,
-        get_delay: Option<impl Fn(AccountId) -> Option<Duration>>,
+        get_delay: Option<impl Fn(AccountId, Nonce) -> Option<Duration>>,
     ) -> (Vec<Item>, Option<Instant>) {
         let Some(get_delay) = get_delay.filter(|_| !self.runs.is_empty()) else {
             self.submission = None;
             return (Vec::new(), None);
         };
-        let (since, submitted) = self.submission.get_or_insert((now, BTreeSet::new()));
+        let (since, submitted) = self.submission.get_or_insert((now, BTreeMap::new()));
+        submitted.retain(|key, _| self.runs.contains_key(key));
         let (mut items, mut next_time) = (Vec::new(), None);
         for (&key, run) in &self.runs {
-            match get_delay(key.0).filter(|_| !submitted.contains(&key)).map(|delay| *since + delay) {
+            let start = submitted.get(&key).map_or(*since, |&time| time + RESUBMISSION_DELAY);
+            match get_delay(key.0, key.1).map(|delay| start + delay) {
                 Some(time) if time <= now => {
-                    submitted.insert(key);
+                    submitted.insert(key, now);
                     items.push(Item::Carried(Box::new(run.clone())));
                 }
                 time => next_time = next_time.into_iter().chain(time).min(),
@@ -333,5 +365,27 @@ impl PendingPool {
             }
         }
         !std::mem::take(&mut self.changed).is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_types::GroupId;
+
+    use super::*;
+
+    /// Bug 2604.
+    #[test]
+    fn run_that_is_in_no_live_event_is_submitted_again() {
+        let entries = Entries::new(0, 0, vec![Operation::CancelRequest(1)]);
+        let run = SignedEntries::sign(&GroupId([0; 32]), entries, &SecretKey::from_seed([1; 32]));
+        let mut pool = PendingPool { runs: [((AccountId(1), 1), run)].into(), ..PendingPool::default() };
+        let mut count_items = |time_ms, is_in_event: bool| {
+            let get_delay = move |_, _| (!is_in_event).then_some(Duration::ZERO);
+            pool.poll_items(Instant::default() + Duration::from_millis(time_ms), Some(get_delay)).0.len()
+        };
+        let counts = [(0, false), (100, false), (5000, true), (5100, false)]
+            .map(|(time_ms, is_in_event)| count_items(time_ms, is_in_event));
+        assert_eq!(counts, [1, 0, 0, 1]);
     }
 }

@@ -74,6 +74,11 @@ impl Progress {
         self.is_waiting.then_some(self.waiting_since + STALL_TIMEOUT)
     }
 
+    /// Returns whether an event was ordered within [`STALL_TIMEOUT`].
+    pub fn is_ordering(&self, now: Instant) -> bool {
+        self.ordered_at.is_some_and(|time| now < time + STALL_TIMEOUT)
+    }
+
     pub fn is_stalled(&self, now: Instant) -> bool {
         self.get_stall_time().is_some_and(|stall_time| stall_time <= now)
     }

@@ -217,3 +217,15 @@ fn status_lists_a_sleeper_as_a_voter_only_if_the_group_has_retained_it() {
         world.expect_within_timeout(|world| get_status(world, DEV).voters.contains(&world.users[DEV].key));
     }
 }
+
+/// Bug 2329.
+#[test]
+fn watchers_learn_that_an_idle_kitty_has_lost_its_quorum() {
+    let mut world = form_kitty(2);
+    world.advance_time(TIMEOUT);
+    let changes = world.run_on_group(ANN, KITTY, |group| Ok(group.watch_changes()));
+    world.stop_device(world.users[BEN].device);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.run_on_group(ANN, KITTY, Group::get_status).needed_voter_count, 1);
+    assert!(changes.has_changed().unwrap());
+}

@@ -301,7 +301,12 @@ impl Engine {
         }
         let phase = if self.fault.is_some() { Phase::Halted } else { self.compute_phase() };
         let is_stalled = !self.ledger.is_closed() && self.check_timer(self.progress.get_stall_time());
-        let missing_count = is_stalled.then(|| self.get_attendance(self.now).count_absences());
+        // An idle group loses its quorum with no input, which the heartbeat finds.
+        let missing_count = match is_stalled {
+            true => (true, self.get_attendance(self.now).count_absences()),
+            false if self.progress.is_ordering(self.now) => (false, 0),
+            false => (false, self.count_needed_voters(self.now)),
+        };
         if phase == Phase::Asleep && self.membership.get_phase() != Phase::Asleep {
             if self.is_caught_up() {
                 self.report.record_sleep(&self.ledger);
@@ -322,7 +327,12 @@ impl Engine {
         }
         let (has_started_handover, can_pass_requests) =
             (self.replication.has_started_handover(), self.can_leave_with_pending_requests());
-        if let Some(phase) = membership::find_terminal_phase(&self.planner(), has_started_handover, can_pass_requests) {
+        let own_id = self.node().get_own_id();
+        // A leaver may be the only holder of an absent member's pending entries.
+        let holds_entries = !has_started_handover && self.pending_pool.has_foreign_runs(&self.ledger, own_id);
+        if let Some(phase) = membership::find_terminal_phase(&self.planner(), has_started_handover, can_pass_requests)
+            && !(phase == Phase::Left && holds_entries)
+        {
             return self.postpone_terminal_phase(phase);
         }
         // During a commit the notice is not queued yet. `min_voters` can keep a voter in the roster of an idle group.

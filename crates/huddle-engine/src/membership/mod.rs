@@ -45,8 +45,8 @@ pub(crate) struct Membership {
     was_ready: bool,
     /// Whether the ledger has shown the account as closed since the last join.
     was_closed: bool,
-    /// The number of missing voters plus that of voters without a recent event, while ordering is stalled.
-    missing_count: Option<usize>,
+    /// See [`Self::set_phase`].
+    missing_count: (bool, usize),
 }
 
 impl Default for Membership {
@@ -64,7 +64,7 @@ impl Default for Membership {
             is_refreshed: false,
             was_ready: false,
             was_closed: false,
-            missing_count: None,
+            missing_count: (false, 0),
         }
     }
 }

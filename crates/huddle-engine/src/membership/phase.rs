@@ -146,11 +146,12 @@ impl Membership {
         self.was_ready = is_ready;
     }
 
-    /// Returns whether the status has changed. `missing_count` is present while ordering is stalled.
-    pub fn set_phase(&mut self, phase: Phase, missing_count: Option<usize>) -> bool {
+    /// Returns whether the status has changed. `missing_count` has whether ordering is stalled, and a number that changes
+    /// with the voters that it lacks.
+    pub fn set_phase(&mut self, phase: Phase, missing_count: (bool, usize)) -> bool {
         let is_changed = (phase, missing_count) != (self.phase, self.missing_count);
         if is_changed {
-            tracing::debug!(?phase, missing_count, "status changed");
+            tracing::debug!(?phase, ?missing_count, "status changed");
             (self.phase, self.missing_count) = (phase, missing_count);
         }
         is_changed

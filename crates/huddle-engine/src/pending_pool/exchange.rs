@@ -1,19 +1,19 @@
 //! Exchanges pending entries while the group has no quorum, and has a quorum order them.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use huddle_consensus::Consensus;
 use huddle_ledger::affects_debts;
 use huddle_link::{Link, Recipient};
-use huddle_types::{AccountId, Medium};
+use huddle_types::{AccountId, Medium, Nonce};
 
 use super::{PendingPool, QuorumState, compute_byte_interval};
 use crate::context::{Context, Effect};
 use crate::message::{Message, PendingMessage};
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
-use crate::presence::STALL_TIMEOUT;
+use crate::presence::MAX_SMALL_VOTER_COUNT;
 use crate::unordered::iter_unordered_runs;
 
 /// On a shared unicast channel, a member hears only the hub, and ordering can take this many periods of seconds each.
@@ -37,11 +37,21 @@ pub(crate) fn can_hold_entries(node: NodeView) -> bool {
     node.has_ledger() && node.get_vendor_key().is_none() && !node.is_customer()
 }
 
+fn has_small_roster(node: NodeView) -> bool {
+    node.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
+}
+
+/// Returns this node's index in the roster, if it should submit runs now.
+fn find_own_index(node: NodeView) -> Option<usize> {
+    let can_order = has_small_roster(node) || node.status.is_current && !node.progress.is_stalled(node.now);
+    node.ledger.roster().find_index(node.status.signing_voter.filter(|_| can_order)?)
+}
+
 fn get_quorum_state(context: &mut Context, inputs: &ExchangeInputs) -> QuorumState {
     let (now, progress) = (context.now, context.progress);
     let period_count = if inputs.medium == Medium::SharedUnicast { SHARED_UNICAST_STALL_PERIODS } else { 0 };
     let missing_at = progress.get_stall_time().map(|time| time + inputs.period * period_count);
-    if progress.ordered_at.is_some_and(|time| now < time + STALL_TIMEOUT) {
+    if progress.is_ordering(now) {
         QuorumState::Ordering
     } else if progress.is_stalled(now) && context.check_timer(missing_at) && inputs.lacks_quorum {
         QuorumState::Missing
@@ -92,21 +102,32 @@ impl PendingPool {
             context.send_message(Recipient::Neighbors, Message::Pending(message));
         }
         context.set_deadline(self.poll_timeout(quorum, byte_interval));
+        let node = context.node();
+        let is_offer_needed =
+            quorum != QuorumState::Missing && !node.progress.is_stalled(node.now) && find_own_index(node).is_none();
+        if let Some(message) = self.poll_offer(context.now, node.get_own_id(), is_offer_needed, byte_interval) {
+            context.increment_counter("sent_pending_messages");
+            context.send_message(Recipient::Neighbors, Message::Pending(message));
+        }
+        context.set_deadline(self.offer_at.filter(|&time| time > context.now));
         self.submit_entries(context, inputs);
     }
 
-    /// Puts the runs of absent members into this voter's events. The voters take turns, in another order for each account.
+    /// Puts the runs of absent members into this voter's events. In a large roster the voters take turns, in another order for
+    /// each account. In a small one each does so at once, so that its runs precede the barrier of any dissolution.
     fn submit_entries(&mut self, context: &mut Context, inputs: &ExchangeInputs) {
-        let (node, roster) = (context.node(), context.ledger.roster());
-        let can_order = node.status.is_current && !node.progress.is_stalled(node.now);
-        let own_index = node.status.signing_voter.and_then(|voter| roster.find_index(voter)).filter(|_| can_order);
-        let get_delay = own_index.map(|own_index| {
-            let carried =
-                BTreeSet::from_iter(iter_unordered_runs(inputs.consensus, node.ledger).map(|(account, _)| account));
-            move |account: AccountId| {
-                let rank = (own_index + account.0 as usize) % roster.voters.len();
-                (account != node.get_own_id() && !carried.contains(&account))
-                    .then(|| inputs.carrier_delay * (2 + rank as u32))
+        let (node, voter_count) = (context.node(), context.ledger.roster().voters.len());
+        let get_delay = find_own_index(node).map(|own_index| {
+            let mut carried_ends = BTreeMap::<AccountId, Nonce>::new();
+            for (account, item) in iter_unordered_runs(inputs.consensus, node.ledger) {
+                let end = carried_ends.entry(account).or_default();
+                *end = item.get_entries().map_or(0, |entries| entries.get_nonces().end).max(*end);
+            }
+            move |account: AccountId, end: Nonce| match carried_ends.get(&account) {
+                _ if account == node.get_own_id() => None,
+                carried_end if has_small_roster(node) => (carried_end < Some(&end)).then_some(Duration::ZERO),
+                None => Some(inputs.carrier_delay * (2 + ((own_index + account.0 as usize) % voter_count) as u32)),
+                Some(_) => None,
             }
         });
         let (items, deadline) = self.poll_items(node.now, get_delay);

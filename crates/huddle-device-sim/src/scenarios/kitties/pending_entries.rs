@@ -154,3 +154,54 @@ fn expense_that_a_dissolution_has_ended_stays_listed() {
     let rows = Vec::from_iter(entries.iter().map(|entry| (entry.amount, entry.expected_rejection.as_deref())));
     assert_eq!(rows, [(Some(40), Some("dissolved"))]);
 }
+
+/// Ann records three expenses with Ben, of which he owes 60 in all.
+fn exchange_three_expenses(world: &mut World) {
+    for index in 0..3 {
+        world.submit_split(ANN, KITTY, &format!("meal{index}"), 40, &[ANN, BEN]);
+        world.advance_time(EXCHANGE_TIME);
+    }
+    assert_eq!(world.read_net(BEN, BEN), (-60, true));
+}
+
+/// Bug 2601.
+#[test]
+fn leaver_without_a_vote_passes_the_held_expenses_to_the_voters() {
+    let mut world = form_kitty(6);
+    for users in [&[ANN][..], &[ANN, BEN]] {
+        world.set_partition(users, Some(1));
+        world.submit_split(CLEO, KITTY, &format!("busy{}", users.len()), 2, &[CLEO, DEV]);
+        world.advance_time(TIMEOUT);
+    }
+    assert_eq!(world.run_on_group(CLEO, KITTY, Group::get_status).voter_count, 4);
+    exchange_three_expenses(&mut world);
+    world.stop_device(world.users[ANN].device);
+    world.run_on_group(BEN, KITTY, Group::leave);
+    // Voters that are ordering answer no summary.
+    world.submit_split(CLEO, KITTY, "busy", 2, &[CLEO, DEV]);
+    world.wait_for_submission(CLEO, KITTY, "busy");
+    world.set_partition(&[BEN], None);
+    world.expect_within_timeout(|world| world.run_on_group(BEN, KITTY, Group::get_status).phase == Phase::Left);
+    world.expect_within_timeout(|world| world.read_net(CLEO, BEN) == (-60, false));
+}
+
+/// Bug 2760. The host has seen none of the expenses.
+#[test]
+fn dissolution_at_the_revival_follows_the_expenses_that_another_voter_holds() {
+    for holder in [CLEO, DEV, EVE] {
+        for delay_ms in (0..2000).step_by(400) {
+            let mut world = form_kitty(5);
+            world.set_partition(&[BEN, holder], Some(1));
+            for index in 0..4 {
+                world.submit_split(BEN, KITTY, &format!("meal{index}"), 20, &[ANN, BEN]);
+                world.advance_time(EXCHANGE_TIME);
+            }
+            world.stop_device(world.users[BEN].device);
+            world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+            world.advance_time(Duration::from_millis(delay_ms));
+            world.set_partition(&[holder], None);
+            world.advance_time(TIMEOUT);
+            assert_eq!(world.read_net(ANN, BEN), (40, false), "holder {holder}, {delay_ms} ms");
+        }
+    }
+}
