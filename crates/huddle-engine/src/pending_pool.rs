@@ -9,6 +9,7 @@
 //! replies with its own summary. A holder that cannot order sends its runs unasked once the group may have a quorum.
 
 pub(crate) mod exchange;
+mod lost_entries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::lost_entries::LostEntries;
 use crate::outbox::{ChainHead, Outbox};
 use crate::presence::STALL_TIMEOUT;
 
@@ -42,6 +44,9 @@ const AIRTIME_DIVISOR: u32 = 10;
 /// Above this many neighbors that part shrinks in proportion. Half of a large group then keeps the channel free for the
 /// events that it must exchange when the partition heals.
 const MAX_SMALL_NEIGHBOR_COUNT: u32 = 8;
+
+/// A run's account and end nonce.
+type RunKey = (AccountId, Nonce);
 
 /// What the holders of pending entries tell each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,9 +86,10 @@ pub(crate) struct PendingPool {
     /// The time and the size of the last message. The wait that it causes shrinks when the neighbors leave.
     last_sent: (Instant, u32),
     /// Since when this node can order items, and when it has last submitted each run since.
-    submission: Option<(Instant, BTreeMap<(AccountId, Nonce), Instant>)>,
+    submission: Option<(Instant, BTreeMap<RunKey, Instant>)>,
     /// When this node, which cannot order items, next sends its runs to the voters.
     offer_at: Option<Instant>,
+    pub lost_entries: LostEntries,
 }
 
 fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
@@ -124,7 +130,7 @@ impl PendingPool {
     pub fn load(store: &Store) -> StoreResult<Self> {
         let rows = store.read_rows(&RUNS, .., Direction::Ascending, usize::MAX)?.into_iter();
         let runs = rows.map(|(_, (account, run))| ((account, run.entries.get_nonces().end), run));
-        Ok(Self { runs: runs.collect(), ..Self::default() })
+        Ok(Self { runs: runs.collect(), lost_entries: LostEntries::load(store)?, ..Self::default() })
     }
 
     pub fn is_idle(&self) -> bool {
@@ -255,7 +261,13 @@ impl PendingPool {
                     if let Some(account) = ledger.find_account_id(&run.key) {
                         self.requested.remove(&(account, run.entries.get_nonces().end));
                     }
-                    self.insert_run(ledger, run, |run| run.verify(ledger.group(), verifier));
+                    let own_account = ledger.find_account(own_key).filter(|_| run.key == *own_key);
+                    let own_run = own_account.map(|account| (self.compute_head(account), run.entries.clone()));
+                    if self.insert_run(ledger, run, |run| run.verify(ledger.group(), verifier))
+                        && let Some((head, entries)) = own_run
+                    {
+                        self.lost_entries.add_run(head, &entries);
+                    }
                 }
             }
             PendingMessage::Summary(ends) => {
@@ -364,7 +376,7 @@ impl PendingPool {
                 None => store.delete_row(&RUNS, &encode_key(key)),
             }
         }
-        !std::mem::take(&mut self.changed).is_empty()
+        self.lost_entries.save_changes(store) | !std::mem::take(&mut self.changed).is_empty()
     }
 }
 

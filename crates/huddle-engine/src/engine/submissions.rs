@@ -324,6 +324,7 @@ impl Engine {
                     self.request_revival(id)?;
                 }
             }
+            self.sign_lost_entries();
             self.assign_nonces()?;
             let has_new_entry = self.outbox.get_assignment_count() > assignment_count;
             self.edit_outbox(|editor| editor.void_withdrawn_requests(has_new_entry));
@@ -364,6 +365,7 @@ impl Engine {
         let mut resolved = None;
         if let Some(entry) = record.as_entry().filter(|entry| Some(entry.account) == self.order.own_account) {
             self.record_ordered_operation(position, &entry.operation)?;
+            self.pending_pool.lost_entries.remove_entry(&mut self.store, entry.tag);
             if self.outbox.iter_operations(entry.nonce).next() != Some(&entry.operation) {
                 self.late_sales.cancel_refunds(&mut self.store);
             }
@@ -414,6 +416,18 @@ impl Engine {
         let Some(due) = DueReturn::find(self.node(), ticket_store)? else { return Ok(()) };
         self.sync_own_event()?;
         due.save(self.node(), ticket_store)
+    }
+
+    fn sign_lost_entries(&mut self) {
+        if !self.pending_pool.lost_entries.is_empty()
+            && self.freshness.is_fresh()
+            && self.planner().has_complete_history()
+            && self.node().has_open_account()
+            && !self.planner().has_pending_leave()
+        {
+            let head = self.node().get_chain_head();
+            self.pending_pool.lost_entries.assign_nonces(&mut self.outbox, head);
+        }
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {

@@ -40,6 +40,10 @@ impl Intent {
         }
     }
 
+    pub(super) fn from_conditions(conditions: Vec<Condition>) -> Self {
+        Self { conditions, is_vote: false }
+    }
+
     /// Adds that the user selected one of `accounts`, which the request names, by `name`.
     pub fn require_name(&mut self, name: &str, accounts: &[Account]) -> Result<()> {
         if self.conditions.len() == Condition::MAX_PER_ENTRY {

@@ -1,9 +1,11 @@
-//! Finds the entry with which a lost store executed a request, by the request's tag.
+//! Finds the entry with which a lost store executed a request, by the request's tag, and signs those that it could not.
+
+use std::collections::BTreeSet;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{EntryRecord, LogRecord, Position};
+use huddle_types::{Condition, EntryRecord, EntryTag, LogRecord, Operation, Position};
 
-use super::ClientRequest;
+use super::{ChainHead, ClientRequest, Intent, Outbox};
 use crate::node_view::NodeView;
 use crate::tables::UNCLAIMED_ENTRIES;
 
@@ -34,5 +36,37 @@ impl ClientRequest {
             .restate_request(&entry.operation)?
             .is_some_and(|request| request.erase_accounts() != self.request.clone().into_plain_form().erase_accounts());
         Ok((!is_collision).then(|| (position, entry.clone())))
+    }
+}
+
+impl Outbox {
+    /// Lists the tags of the signed entries, and of the requests that are queued or withdrawn.
+    pub fn list_tags(&self) -> BTreeSet<EntryTag> {
+        let requests = self.iter_requests().map(ClientRequest::compute_tag);
+        let withdrawals = self.withdrawals.iter_unresolved().map(|(tag, _)| tag);
+        self.iter_assignments(0).map(|assignment| assignment.tag).chain(requests).chain(withdrawals).collect()
+    }
+
+    /// Signs an entry of a lost store again, after all assigned ones. It has no client here.
+    pub fn push_lost_entry(
+        &mut self,
+        head: ChainHead,
+        tag: EntryTag,
+        operation: Operation,
+        conditions: Vec<Condition>,
+    ) {
+        let index = self.push_with_intent(None, Intent::from_conditions(conditions));
+        self.assign_entry(index, head, tag, operation);
+    }
+
+    /// Returns whether [`Self::push_lost_entry`] has signed the request of `client`, whose result that entry will be.
+    pub fn has_lost_entry(&self, client: &ClientRequest) -> bool {
+        let entries = self.by_nonce.values().map(|index| &self.submissions[index]).filter(|each| each.client.is_none());
+        let mut assignments = entries.filter_map(|submission| submission.get_assignment());
+        assignments.any(|each| {
+            each.tag != EntryTag::NONE
+                && !matches!(each.operation, Operation::Void { .. })
+                && each.tag == client.compute_tag()
+        })
     }
 }

@@ -84,8 +84,12 @@ impl OutboxEditor<'_, '_> {
             return Ok(Attempt::Finished);
         }
         self.claim_entry(index)?;
-        let Some(ClientRequest { request, .. }) = self.outbox.get_request(index) else { return Ok(Attempt::Finished) };
-        if self.must_follow_deferred(request, deferred) {
+        let Some(client @ ClientRequest { request, .. }) = self.outbox.get_request(index) else {
+            return Ok(Attempt::Finished);
+        };
+        if self.must_follow_deferred(request, deferred)
+            || can_hold_entries(self.node()) && self.outbox.has_lost_entry(client)
+        {
             return Ok(self.defer_request(index, WaitReason::EarlierRequest, deferred));
         }
         if matches!(request, Request::Dissolve {}) {

@@ -164,6 +164,33 @@ fn exchange_three_expenses(world: &mut World) {
     assert_eq!(world.read_net(BEN, BEN), (-60, true));
 }
 
+/// Bug 2600. With three members, a renewal takes the nonce of the held entries.
+#[test]
+fn restored_author_signs_its_exchanged_expenses_again_and_a_repeated_id_adds_none() {
+    for (member_count, is_repeated) in [(3, false), (4, false), (3, true), (4, true)] {
+        let mut world = form_kitty(member_count);
+        world.save_backup(ANN);
+        world.submit_split(ANN, KITTY, "first", 2, &[ANN, CLEO]);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[ANN, BEN], Some(1));
+        exchange_three_expenses(&mut world);
+        world.restore_backup(ANN);
+        world.advance_time(EXCHANGE_TIME);
+        world.set_partition(&[ANN, BEN], None);
+        let deadline = world.scheduler.get_time() + TIMEOUT;
+        while is_repeated && !world.run_on_group(ANN, KITTY, Group::get_status).is_current {
+            assert!(world.scheduler.get_time() < deadline);
+            world.advance_time(Duration::from_millis(10));
+        }
+        if is_repeated {
+            world.submit_split(ANN, KITTY, "meal2", 40, &[ANN, BEN]);
+            assert_eq!(world.wait_for_submission(ANN, KITTY, "meal2").state, SubmissionState::Applied);
+        }
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.read_net(CLEO, BEN), (-60, false), "{member_count} members, is_repeated: {is_repeated}");
+    }
+}
+
 /// Bug 2601.
 #[test]
 fn leaver_without_a_vote_passes_the_held_expenses_to_the_voters() {
