@@ -13,6 +13,9 @@ use crate::RosterProof;
 /// The longest time for which a voter collects answers for one share.
 pub const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
 
+/// The [`huddle_types::SourceStatus::net_drawn`] of a top-up that the stall has credited to an account. It exceeds every value.
+pub const CREDITED_NET_DRAWN: huddle_types::Amount = huddle_types::MAX_AMOUNT + 1;
+
 /// Voters by their index in [`huddle_types::VoterKeys`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterSet(u128);

@@ -59,6 +59,8 @@ pub(crate) struct Inquiry {
     pub should_send_request: bool,
     /// Whether the customer no longer means to pay it, so that it is sent only once it can no longer apply.
     pub is_withheld: bool,
+    /// Whether it is asked only once the stall has said whether it is open.
+    pub needs_presence: bool,
     /// When it was due, if it is a request that has just been signed.
     pub submitted_at: Option<Instant>,
     /// When it was last sent as a request, until the voters are heard at work.
@@ -82,6 +84,7 @@ impl Inquiry {
             nonce: None,
             should_send_request,
             is_withheld: false,
+            needs_presence: false,
             submitted_at: should_send_request.then_some(now),
             unacknowledged_since: None,
             unaware_voters: BTreeSet::new(),

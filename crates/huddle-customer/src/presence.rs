@@ -106,7 +106,9 @@ impl Presence {
         }
         let readings =
             self.opens.values().map(|&(ref open, at)| Reading { at, clock_s: open.clock_s }.extrapolate(now));
-        self.reading = Some(Reading { at: now, clock_s: get_median(readings) });
+        // The median of fewer than a quorum may be the clock of a voter that has not vouched because it leads.
+        let clock_s = if self.opens.len() < get_quorum(voter_count) { open.clock_s } else { get_median(readings) };
+        self.reading = Some(Reading { at: now, clock_s });
         self.confirmation = Some((now, get_median(opens().map(|open| open.service))));
         (self.heard_voters, self.round_started_at) = (self.opens.keys().copied().collect(), None);
         true
@@ -137,6 +139,11 @@ impl Presence {
             (Some((_, Service::Dissolved)), _) => StallState::Dissolved,
             _ => StallState::Unheard,
         }
+    }
+
+    /// Returns whether the stall had dissolved when it was last heard.
+    pub fn is_dissolved(&self) -> bool {
+        matches!(self.confirmation, Some((_, Service::Dissolved)))
     }
 
     /// Returns when [`Self::get_state`] becomes [`StallState::Unheard`].

@@ -257,6 +257,16 @@ impl Visit {
         self.add_refresh(now, Question::Source(SourceQuery::sign(&self.group, source, key)));
     }
 
+    /// Like [`Self::query_source`], for a new top-up. With the answer, [`Self::is_dissolved`] tells whether it can be spent.
+    pub fn query_new_source(&mut self, now: Instant, source: PaymentSource, key: &SecretKey) {
+        self.add_refresh(now, Question::Source(SourceQuery::sign(&self.group, source, key))).needs_presence = true;
+    }
+
+    /// Returns whether the stall had dissolved when it was last heard.
+    pub fn is_dissolved(&self) -> bool {
+        self.presence.is_dissolved()
+    }
+
     /// Asks whether any device of the customer's key has a result for the purchase `id`.
     pub fn query_purchase(&mut self, now: Instant, id: PurchaseId) {
         self.add_refresh(now, Question::Purchase(id));
@@ -293,10 +303,10 @@ impl Visit {
         }
     }
 
-    /// Repeats the polls for first results whose retries have stopped. They stop again unless the stall answers.
+    /// Repeats the polls for first results and new top-ups whose retries have stopped. They stop again unless the stall answers.
     pub fn repeat_stopped_polls(&mut self, now: Instant) {
         self.active_at = self.active_at.max(now.saturating_sub(SILENCE_TIMEOUT - MAX_RETRY_INTERVAL));
-        for inquiry in self.inquiries.values_mut().filter(|inquiry| inquiry.nonce.is_none()) {
+        for inquiry in self.inquiries.values_mut().filter(|inquiry| inquiry.nonce.is_none() || inquiry.needs_presence) {
             inquiry.due_at.get_or_insert(now);
         }
     }
@@ -373,6 +383,9 @@ impl Visit {
         }
         let is_present = self.get_stall_state(now) != StallState::Unheard;
         for inquiry in self.inquiries.values_mut().filter(|inquiry| !inquiry.has_shares()) {
+            if inquiry.needs_presence && was_unheard && is_present {
+                inquiry.due_at = Some(now);
+            }
             let Subject::Sale(id) = inquiry.question.get_subject() else { continue };
             if open.unknown_sales.contains(&id.into()) {
                 inquiry.unaware_voters.insert(open.voter_index);
@@ -580,6 +593,7 @@ impl Visit {
         let is_deadline_invalid = remaining_s > Some(2 * PurchaseTerms::MAX_TIMEOUT_S);
         let may_send = inquiry.should_send_request && !inquiry.has_shares();
         let part = match request {
+            None if inquiry.needs_presence && !is_present => Part::Hello,
             // A voter needs the terms for this result. Without a quorum in range, none may carry the request before it lapses.
             Some(request) if inquiry.may_lack_record() || may_send && inquiry.is_withheld && has_lapsed(request) => {
                 Part::Request { request: request.clone(), remaining_s: u32::MAX }

@@ -70,6 +70,10 @@ pub enum Error {
     ArchiveIncomplete,
     #[error("the sale at position {position} is refunded, or its refund is pending; charge the customer again")]
     SaleRefunded { position: u64 },
+    #[error(
+        "the late sale at position {position} would stay paid; list the late sales, accept those that were served, and retry"
+    )]
+    LateSaleUndisplayed { position: u64 },
     #[error("the kitty already continues in group {group_id}; {advice}")]
     AlreadyContinued { group_id: huddle_types::GroupId, advice: String },
     #[error(
@@ -188,6 +192,7 @@ impl Error {
             Self::ChainUnavailable => ("chain_unavailable", ErrorClass::Retryable),
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
+            Self::LateSaleUndisplayed { .. } => ("late_sale_undisplayed", ErrorClass::Conflict),
             Self::LeavePending => ("leave_pending", ErrorClass::Retryable),
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),

@@ -9,8 +9,10 @@
 //! a sale that became final while its process was current, so no earlier run on a lost store can have shown that sale. An
 //! acceptance advances the rollback counter, and a restored store refunds nothing. A restored store accepts only once it has
 //! ordered an entry, which cancels the refunds of the store that it was copied from. A refund follows a barrier.
+//!
+//! The second charge of an order is listed like a late sale. A cheat can mark two orders as one, so only staff refund it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -18,8 +20,8 @@ use huddle_store::{Direction, Result as StoreResult, Store, Table, subtract_rang
 use huddle_types::{Event, Instant, Item, LogRecord, Operation, Position, Price, TimestampMs};
 use serde::{Deserialize, Serialize};
 
-use crate::Barrier;
 use crate::node_view::NodeView;
+use crate::{Barrier, RepeatedSale};
 
 const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
 /// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
@@ -29,7 +31,13 @@ const UNSHOWN_SALES: Table<(), (Vec<SaleDeadline>, Option<ClockReading>)> = Tabl
 const OWN_PRICE_REFERENCES: Table<String, ()> = Table::new("engine.own_price_references");
 
 /// How long staff have to accept a late sale after the seller has displayed it.
-const REFUND_DELAY_MS: u64 = 300_000;
+const REFUND_DELAY: Duration = Duration::from_secs(300);
+/// How much of that is left after a restart, whatever the wall clock says.
+const MIN_RESUMED_DELAY: Duration = Duration::from_secs(60);
+/// A difference between two clocks that rounding and the usual delays explain.
+const CLOCK_ERROR_MS: u64 = 3000;
+/// More than the price codes that one device shows at a time.
+const MAX_RECENT_PRICE_COUNT: usize = 256;
 /// More than the distinct deadlines that purchases can have at one time.
 const MAX_AWAITED_COUNT: usize = 1024;
 const REFUND_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -50,12 +58,25 @@ impl ClockReading {
     }
 }
 
+/// Returns the group's clock at `now`, if it read `clock_s` at `time`.
+fn extrapolate_clock_s((clock_s, time): (u32, Instant), now: Instant) -> i64 {
+    i64::from(clock_s) + (now - time).as_secs().cast_signed()
+}
+
+/// Returns the memo and the deadline of the purchase in `record`.
+fn find_terms(record: &LogRecord) -> Option<(&str, u32)> {
+    match (record.as_entry().map(|entry| &entry.operation), record.as_sale_record()) {
+        (Some(Operation::Purchase(purchase)), _) => Some((purchase.transfer.get_memo(), purchase.terms.deadline_s)),
+        (_, sale) => sale.map(|sale| (sale.request.terms.memo.as_str(), sale.request.terms.deadline_s)),
+    }
+}
+
 /// What happens to a late sale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
     /// This device sold it, and has not displayed the warning yet.
     Undisplayed,
-    /// This device refunds it at this reading of its wall clock.
+    /// This device has displayed the warning, and expects to refund it at this reading of its wall clock.
     RefundAt(TimestampMs),
     /// This device submits no refund of its own accord, or no further one.
     Manual,
@@ -74,6 +95,10 @@ struct UnshownSale {
     /// Whether the device was current when it executed or skipped the purchase.
     was_current: bool,
     is_from_earlier_run: bool,
+    /// When this process created its price code.
+    price_created_at: Option<Instant>,
+    /// The time of its record, by the wall clock of a voter.
+    time_ms: Option<TimestampMs>,
 }
 
 /// This device's part in its stall.
@@ -87,6 +112,7 @@ pub(crate) struct Role {
     is_restored: bool,
     /// The group's clock by its own wall clock, if it is a voter. Otherwise it knows only the clocks of blocks.
     voter_clock_s: Option<i64>,
+    block_clock_s: u32,
     /// Its wall clock.
     wall_time_ms: TimestampMs,
 }
@@ -98,6 +124,7 @@ impl Role {
             is_payee: node.own_account == node.ledger.genesis().get_takings_account(),
             is_restored: node.status.is_restored,
             voter_clock_s: node.read_voter_clock_s(),
+            block_clock_s: node.ledger.get_block_clock_s(),
             wall_time_ms: node.get_wall_time_ms(),
         }
     }
@@ -119,6 +146,12 @@ pub(crate) struct LateSales {
     stored_reading: Option<ClockReading>,
     /// The block whose clock gives the latest reading of the present time, and when this device executed it.
     reference_block: Option<(u32, Instant)>,
+    /// The references of the latest price codes of this process, and when it created each.
+    recent_prices: VecDeque<(String, Instant)>,
+    /// When each [`State::RefundAt`] is due.
+    refund_deadlines: BTreeMap<Position, Instant>,
+    /// The sales whose order has another one at the vendor's other stalls.
+    repeated_sales: BTreeMap<Position, RepeatedSale>,
     retry_at: Instant,
     /// The sale whose refund waits for this barrier.
     awaited_refund: Option<(Position, Barrier)>,
@@ -134,6 +167,8 @@ impl LateSales {
             is_own_price: None,
             was_current: false,
             is_from_earlier_run: true,
+            price_created_at: None,
+            time_ms: None,
         };
         let unshown_sales = stored_sales.iter().flat_map(|(sales, _)| sales).map(load_sale).collect();
         let (has_unshown_row, stored_reading) = (stored_sales.is_some(), stored_sales.and_then(|(_, reading)| reading));
@@ -141,7 +176,9 @@ impl LateSales {
     }
 
     /// Makes this device the seller of the order with this `price`, from the next commit on.
-    pub fn record_own_price(store: &mut Store, price: &Price) {
+    pub fn record_own_price(&mut self, store: &mut Store, now: Instant, price: &Price) {
+        self.recent_prices.push_front((price.reference.to_string(), now));
+        self.recent_prices.truncate(MAX_RECENT_PRICE_COUNT);
         store.put_row(&OWN_PRICE_REFERENCES, &price.reference.to_string(), &());
     }
 
@@ -172,17 +209,22 @@ impl LateSales {
         was_current: bool,
     ) -> StoreResult<()> {
         let is_sale = store.get_identity().is_some_and(|(genesis, _)| record.is_sale(genesis));
-        let (memo, deadline_s) = match (record.as_entry().map(|entry| &entry.operation), record.as_sale_record()) {
-            (Some(Operation::Purchase(purchase)), _) if is_sale => {
-                (purchase.transfer.get_memo(), purchase.terms.deadline_s)
-            }
-            (_, Some(sale)) if is_sale => (sale.request.terms.memo.as_str(), sale.request.terms.deadline_s),
-            _ => return Ok(()),
-        };
+        let Some((memo, deadline_s)) = find_terms(record).filter(|_| is_sale) else { return Ok(()) };
         let own_price = Price::is_reference(memo).then(|| store.get_row(&OWN_PRICE_REFERENCES, &memo.to_owned()));
         let is_own_price = own_price.transpose()?.map(|row| row.is_some());
         if is_own_price == Some(true) || self.awaited_deadlines.contains(&deadline_s) {
-            let sale = UnshownSale { position, deadline_s, is_own_price, was_current, is_from_earlier_run: false };
+            let price_created_at =
+                self.recent_prices.iter().find(|(reference, _)| reference == memo).map(|&(_, time)| time);
+            let time_ms = store.get_identity().map(|(genesis, _)| record.get_time_ms(genesis));
+            let sale = UnshownSale {
+                position,
+                deadline_s,
+                is_own_price,
+                was_current,
+                is_from_earlier_run: false,
+                price_created_at,
+                time_ms,
+            };
             self.unshown_sales.push(sale);
         }
         Ok(())
@@ -221,7 +263,21 @@ impl LateSales {
 
     /// Returns the least reading that the group's clock can have, by the blocks that this process has executed.
     pub fn estimate_clock_s(&self, now: Instant) -> Option<i64> {
-        self.reference_block.map(|(clock_s, time)| i64::from(clock_s) + (now - time).as_secs().cast_signed())
+        self.reference_block.map(|block| extrapolate_clock_s(block, now))
+    }
+
+    /// Lowers the estimate, because the group's clock loses time if a sole voter restarts with a corrected clock. The last block
+    /// is younger than each price code that is paid, and is new if this device's wall clock agrees with the time of a sale.
+    fn correct_estimate(&mut self, now: Instant, role: Role) {
+        let find_earliest_time = |sale: &UnshownSale| {
+            let is_new = sale.time_ms.is_some_and(|time_ms| time_ms.abs_diff(role.wall_time_ms) <= CLOCK_ERROR_MS);
+            sale.price_created_at.max(is_new.then(|| now.saturating_sub(Duration::from_millis(CLOCK_ERROR_MS))))
+        };
+        if let Some(time) = self.unshown_sales.iter().filter_map(find_earliest_time).max()
+            && self.estimate_clock_s(now) > Some(extrapolate_clock_s((role.block_clock_s, time), now) + 1)
+        {
+            self.reference_block = Some((role.block_clock_s, time));
+        }
     }
 
     /// Returns whether [`Self::stage_commit`] has anything to write.
@@ -237,22 +293,34 @@ impl LateSales {
         }
         (self.staged_count, self.has_unshown_row) = (self.unshown_sales.len(), !self.unshown_sales.is_empty());
         let row = Vec::from_iter(self.unshown_sales.iter().map(|sale| (sale.position, sale.deadline_s)));
-        // Without a vote, only the wall clock tells a device for how long it was stopped.
-        let continued_clock_s = self.stored_reading.and_then(|reading| reading.extrapolate(role.wall_time_ms));
-        let earlier_run_clock_s = role.voter_clock_s.or(continued_clock_s
-            .map(|clock_s| self.estimate_clock_s(now).map_or(clock_s, |estimate_s| estimate_s.max(clock_s))));
-        let clock_s = role.voter_clock_s.or_else(|| self.estimate_clock_s(now));
+        self.correct_estimate(now, role);
+        let (clock_s, earlier_run_clock_s) = self.read_clocks_s(now, role);
         let reading =
             clock_s.max(earlier_run_clock_s).map(|clock_s| ClockReading { clock_s, wall_time_ms: role.wall_time_ms });
         match self.has_unshown_row {
             true => store.put_row(&UNSHOWN_SALES, &(), &(row, reading)),
             false => store.delete_row(&UNSHOWN_SALES, &()),
         }
+        self.judge_staged_sales(now, role, store);
+        Ok(())
+    }
+
+    /// Returns the group's clock for the sales of this run, and for those of the earlier one.
+    fn read_clocks_s(&self, now: Instant, role: Role) -> (Option<i64>, Option<i64>) {
+        // Without a vote, only the wall clock tells a device for how long it was stopped.
+        let continued_clock_s = self.stored_reading.and_then(|reading| reading.extrapolate(role.wall_time_ms));
+        let earlier_run_clock_s = role.voter_clock_s.or(continued_clock_s
+            .map(|clock_s| self.estimate_clock_s(now).map_or(clock_s, |estimate_s| estimate_s.max(clock_s))));
+        (role.voter_clock_s.or_else(|| self.estimate_clock_s(now)), earlier_run_clock_s)
+    }
+
+    fn judge_staged_sales(&mut self, now: Instant, role: Role, store: &mut Store) {
+        let (clock_s, earlier_run_clock_s) = self.read_clocks_s(now, role);
         let is_late = |sale: &&UnshownSale| match sale.is_from_earlier_run {
             true => earlier_run_clock_s.is_none_or(|clock_s| clock_s > sale.deadline_s.into()),
             false => clock_s > Some(sale.deadline_s.into()),
         };
-        for sale in self.unshown_sales.iter().filter(is_late) {
+        for sale in self.unshown_sales[..self.staged_count].iter().filter(is_late) {
             let is_seller = sale.is_own_price.unwrap_or(role.is_sole_till);
             let is_automatic = is_seller && sale.was_current && !role.is_restored;
             let state = match is_automatic {
@@ -263,30 +331,71 @@ impl LateSales {
             };
             store.put_row(&LATE_SALES, &sale.position, self.states.entry(sale.position).or_insert(state));
         }
-        Ok(())
     }
 
-    /// Notes that clients now see `reported_length` records. Returns whether those include new sales, which a further commit
-    /// must record as shown.
-    pub fn finish_commit(&mut self, reported_length: Position) -> bool {
+    /// Returns whether [`Self::finish_commit`] has a sale to judge.
+    pub fn has_staged_sales(&self) -> bool {
+        self.staged_count > 0
+    }
+
+    /// Judges the commit's sales again, because its sync took time, and notes that clients now see `reported_length` records.
+    /// Returns whether those include new sales, which a further commit must record as shown.
+    pub fn finish_commit(&mut self, now: Instant, role: Role, store: &mut Store, reported_length: Position) -> bool {
+        self.judge_staged_sales(now, role, store);
         let staged_range = ..std::mem::take(&mut self.staged_count);
         self.unshown_sales.extract_if(staged_range, |sale| sale.position < reported_length).count() > 0
     }
 
-    /// Returns `None` unless the sale at `position` is late.
+    pub fn get_repeated_sales(&self) -> &BTreeMap<Position, RepeatedSale> {
+        &self.repeated_sales
+    }
+
+    pub fn set_repeated_sales(&mut self, sales: BTreeMap<Position, RepeatedSale>) {
+        self.repeated_sales = sales;
+    }
+
+    /// Returns whether this device has judged the sale at `position` as late, and staff have not accepted it.
+    pub fn is_late(&self, position: Position) -> bool {
+        self.states.get(&position).is_some_and(|state| *state != State::Accepted)
+    }
+
+    /// Returns `None` unless the sale at `position` is late or a second charge.
     pub fn get_state(&self, position: Position) -> Option<State> {
-        self.states.get(&position).copied()
+        match (self.states.get(&position), self.repeated_sales.get(&position)) {
+            // An order that was served under its other sale would otherwise be free.
+            (Some(State::Undisplayed | State::RefundAt(_)), Some(sale)) if sale.other_attempt.is_refunded => {
+                Some(State::Manual)
+            }
+            (None, Some(sale)) if sale.is_excess => Some(State::Manual),
+            (state, _) => state.copied(),
+        }
     }
 
     /// Iterates over the late sales that staff have not accepted, oldest first.
     pub fn iter_unaccepted_positions(&self) -> impl DoubleEndedIterator<Item = Position> {
-        self.states.iter().filter(|(_, state)| **state != State::Accepted).map(|(position, _)| *position)
+        let positions = BTreeSet::from_iter(self.states.keys().chain(self.repeated_sales.keys()).copied());
+        positions.into_iter().filter(|&position| self.get_state(position).is_some_and(|state| state != State::Accepted))
     }
 
     /// Starts the delay of the automatic refund, if the sale at `position` has one that has not started.
-    pub fn record_display(&mut self, store: &mut Store, position: Position, now_ms: TimestampMs) {
+    pub fn record_display(&mut self, store: &mut Store, position: Position, now: Instant, now_ms: TimestampMs) {
         if self.get_state(position) == Some(State::Undisplayed) {
-            self.set_state(store, position, State::RefundAt(now_ms.saturating_add(REFUND_DELAY_MS)));
+            self.refund_deadlines.insert(position, now + REFUND_DELAY);
+            self.set_state(store, position, State::RefundAt(now_ms.saturating_add(REFUND_DELAY.as_millis() as u64)));
+        }
+    }
+
+    /// Resumes the delays of an earlier run, and corrects each announced time after a step of the wall clock.
+    pub fn update_refund_times(&mut self, store: &mut Store, now: Instant, now_ms: TimestampMs) {
+        for position in self.list_displayed_positions() {
+            let Some(State::RefundAt(announced_ms)) = self.get_state(position) else { continue };
+            let remaining =
+                Duration::from_millis(announced_ms.saturating_sub(now_ms)).clamp(MIN_RESUMED_DELAY, REFUND_DELAY);
+            let deadline = *self.refund_deadlines.entry(position).or_insert(now + remaining);
+            let time_ms = now_ms.saturating_add((deadline - now).as_millis() as u64);
+            if deadline > now && announced_ms.abs_diff(time_ms) > CLOCK_ERROR_MS {
+                self.set_state(store, position, State::RefundAt(time_ms));
+            }
         }
     }
 
@@ -307,11 +416,8 @@ impl LateSales {
 
     /// Returns the sales whose automatic refund has a time.
     pub fn list_displayed_positions(&self) -> Vec<Position> {
-        self.states
-            .iter()
-            .filter(|(_, state)| matches!(state, State::RefundAt(_)))
-            .map(|(position, _)| *position)
-            .collect()
+        let is_displayed = |&position: &Position| matches!(self.get_state(position), Some(State::RefundAt(_)));
+        self.states.keys().copied().filter(is_displayed).collect()
     }
 
     pub fn get_awaited_refund(&self) -> Option<(Position, Barrier)> {
@@ -323,9 +429,9 @@ impl LateSales {
     }
 
     /// Returns a sale to refund now. It comes again after an interval, until [`Self::set_state`] changes its state.
-    pub fn poll_refund(&mut self, now: Instant, now_ms: TimestampMs) -> Option<Position> {
-        let is_due = |state: &State| matches!(state, State::RefundAt(time_ms) if *time_ms <= now_ms);
-        let (&position, _) = (now >= self.retry_at).then(|| self.states.iter().find(|(_, state)| is_due(state)))??;
+    pub fn poll_refund(&mut self, now: Instant) -> Option<Position> {
+        let is_due = |position: &Position| self.refund_deadlines.get(position).is_some_and(|&deadline| deadline <= now);
+        let position = (now >= self.retry_at).then(|| self.list_displayed_positions().into_iter().find(is_due))??;
         self.retry_at = now + REFUND_RETRY_INTERVAL;
         Some(position)
     }

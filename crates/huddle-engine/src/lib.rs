@@ -62,7 +62,7 @@ mod view;
 pub use config::{Config, GroupSettings, NewGroup};
 pub use creator::budget::MAX_PENDING_COUNT;
 pub use debts::DebtReport;
-pub use engine::{Engine, Hook, HookContext};
+pub use engine::{Engine, Hook, HookContext, OrderSale, RepeatedSale, SaleScan};
 pub use error::{Error, ErrorClass, Result};
 pub use expiry::Expiry;
 pub use failure_store::FailureStore;

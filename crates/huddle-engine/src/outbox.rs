@@ -17,6 +17,7 @@ mod lost_entries;
 mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
@@ -283,8 +284,25 @@ impl Outbox {
         request.is_purchase() && self.has_signed_purchase()
     }
 
+    /// Iterates over the purchases that have a nonce.
+    pub fn iter_signed_purchases(&self) -> impl Iterator<Item = SubmissionIndex> {
+        self.iter_expiring()
+            .filter(|(_, request, _, is_signed)| *is_signed && request.is_purchase())
+            .map(|(index, ..)| index)
+    }
+
+    /// Returns until when a signed purchase could apply that the customer has given up to pay at another stall.
+    pub fn find_withholding_end(&self) -> Option<Instant> {
+        let is_superseded = |index: &SubmissionIndex| {
+            matches!(self.submissions[index].state, State::Signed { refusal: Some(Rejection::Superseded), .. })
+        };
+        let deadlines =
+            self.iter_signed_purchases().filter(is_superseded).filter_map(|index| self.get_expiry(index)?.deadline);
+        deadlines.max().map(|deadline| deadline + Duration::from_secs(huddle_ledger::CLOCK_TOLERANCE_S.into()))
+    }
+
     pub fn has_signed_purchase(&self) -> bool {
-        self.iter_expiring().any(|(_, earlier, _, is_signed)| is_signed && earlier.is_purchase())
+        self.iter_signed_purchases().next().is_some()
     }
 
     pub fn has_refund_of(&self, position: Position) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use huddle_types::{GroupId, Position, PublicKey, SaleId, SaleReceipt, SaleResult, Verifier};
+use huddle_types::{GroupId, Position, PublicKey, SaleId, SaleReceipt, SaleResult, SaleTerms, Verifier};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::verify_chain_from_genesis;
@@ -30,6 +30,15 @@ fn get_own_position(result: &SaleResult) -> Option<Position> {
     match *result {
         SaleResult::Applied { position, .. } | SaleResult::Rejected { position, .. } => Some(position),
         SaleResult::Repeated { .. } | SaleResult::NeverOrdered | SaleResult::SourceClosed => None,
+    }
+}
+
+impl VerifiedStatement {
+    /// Iterates over the signed requests in this statement or receipt, with their results.
+    pub fn iter_sale_results(&self) -> impl Iterator<Item = (&SaleTerms, SaleResult)> {
+        let requests = self.verified_sales.requests.iter();
+        let results = requests.filter_map(|(id, request)| Some((&request.terms, self.sales().find_request(id)?)));
+        results.chain(self.sale_receipt.iter().map(|each| (&each.receipt.request.terms, each.result)))
     }
 }
 

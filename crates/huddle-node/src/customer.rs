@@ -120,11 +120,11 @@ impl State {
 }
 
 impl Customer {
-    /// Resumes the purchases that a restart interrupted.
+    /// Resumes the purchases and top-ups that a restart interrupted.
     pub fn resume_purchases(&self, context: &Context) {
         let (now, now_ms) = (context.environment.read_monotonic(), context.read_wall_clock());
         context.store.lock_tables().customer.start_timeouts(now, now_ms);
-        let group_ids = context.store.lock_tables().customer.open_stalls.clone();
+        let group_ids = Vec::from_iter(context.store.lock_tables().customer.iter_pending_stalls());
         for group_id in group_ids {
             if let Err(error) =
                 self.update_stall(context, group_id, |state, now| state.get_exchange(context, group_id, now).map(drop))
@@ -229,8 +229,11 @@ impl Customer {
     /// Records that the device has scanned `code`, which must be verified.
     pub fn open_visit(&self, context: &Context, code: &StallCode) -> Result<()> {
         let group_id = code.genesis.compute_group_id();
-        self.update_stall(context, group_id, |state, _| {
+        self.update_stall(context, group_id, |state, now| {
             record_code(state, context, group_id, code);
+            if context.store.lock_tables().customer.iter_pending_stalls().any(|each| each == group_id) {
+                state.get_exchange(context, group_id, now)?.restart_retries(now);
+            }
             context.store.merge_rows([], Durability::Synced)
         })
     }

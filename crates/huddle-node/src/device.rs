@@ -2,6 +2,7 @@
 
 mod collection;
 mod lineages;
+mod repeated_orders;
 mod stalls;
 mod stores;
 
@@ -61,6 +62,7 @@ pub struct Device {
     next_maintenance: Mutex<Option<Instant>>,
     maintenance_worker: Box<dyn Worker>,
     lineage_schedule: Mutex<lineages::LineageSchedule>,
+    repeated_orders: Mutex<repeated_orders::RepeatedOrders>,
     /// `None` until a collector is heard.
     collection_server: Mutex<Option<huddle_collector::Server>>,
     /// At most one per stall.
@@ -116,6 +118,7 @@ impl Device {
             quota_bytes: config.quota_bytes,
             is_open: Mutex::new(true),
             lineage_schedule: Mutex::default(),
+            repeated_orders: Mutex::default(),
             collection_server: Mutex::default(),
             sent_statements: Mutex::default(),
             stall_opening_lock: Mutex::default(),
@@ -141,7 +144,9 @@ impl Device {
         }
         frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
         // An engine measures the airtime that other groups use from their frames.
-        self.list_responsive_groups().iter().for_each(|group| group.handle_frames(frames));
+        let groups = self.list_responsive_groups();
+        groups.iter().for_each(|group| group.handle_frames(frames));
+        self.find_repeated_orders(&groups);
         self.failover.advance_watches(self, frames);
         self.handle_collection_frames(frames);
         for group_id in self.context.customer.handle_frames(&self.context, frames) {
@@ -154,6 +159,7 @@ impl Device {
     pub fn handle_timeout(self: &Arc<Self>) {
         let (environment, groups) = (&self.context.environment, self.list_responsive_groups());
         groups.iter().for_each(Group::handle_timeout);
+        self.find_repeated_orders(&groups);
         self.context.customer.handle_timeout(&self.context);
         self.failover.advance_watches(self, &[]);
         if let Some(deadline) =

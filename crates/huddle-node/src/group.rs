@@ -145,6 +145,8 @@ impl Group {
             tracing::error!(%error, "failed to start a group");
         }
         self.notify_watchers();
+        // A subscription to the visited stall continues with this group.
+        context.customer.changes.send_replace(());
     }
 
     /// Returns the group's id.

@@ -47,6 +47,9 @@ impl Subscription {
                 return Ok(entry);
             }
             self.changes.mark_unchanged();
+            if let Some(group) = self.group.find_joined_stall() {
+                *self = Self::new(group, self.feed, self.cursor);
+            }
             match self.read_page() {
                 Ok(page) if !page.entries.is_empty() => {
                     self.cursor = page.next_cursor;

@@ -9,6 +9,7 @@ mod completeness;
 mod continuity;
 mod coverage;
 mod disputes;
+mod double_charges;
 mod files;
 mod group;
 mod holds;
@@ -35,6 +36,7 @@ use crate::selection::Selection;
 
 pub use completeness::{HeldTickets, IncompleteReason};
 pub use coverage::{SourceId, StaleSource};
+pub use double_charges::DoubleCharge;
 pub use files::{FileError, RefusedFile, find_forged_ticket, read_statements};
 pub use group::{AccountSettlement, GroupSettlement, UnpaidGuestShare, UnpaidShare};
 pub use holds::TicketHold;
@@ -117,6 +119,9 @@ pub struct Settlement {
     /// for any reason. To exclude such a stall, the terms must list the payees, and each vendor must have signed
     /// [`Terms::challenge`].
     pub are_leftovers_final: bool,
+    /// The orders that two stalls of a vendor have both charged. They change no amount.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub double_charges: Vec<DoubleCharge>,
     /// For each group of [`Terms::issuer`] that has a file, also if it is withheld.
     #[serde(skip)]
     evidence: BTreeMap<GroupId, GroupEvidence>,
@@ -135,6 +140,7 @@ struct TicketFingerprints {
 
 /// Settles each group at its latest statement.
 pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
+    let double_charges = double_charges::list_double_charges(&statements, terms.issuer);
     let (mut settlement, fingerprints) = settle_groups(statements, terms, None);
     for book in &mut settlement.currencies {
         holds::hold_leftovers(book, &fingerprints, terms);
@@ -145,7 +151,7 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         .collect();
     settlement.are_leftovers_final &=
         !settlement.list_incomplete_reasons().iter().any(IncompleteReason::may_hide_sales);
-    settlement
+    Settlement { double_charges, ..settlement }
 }
 
 /// Like [`settle`], with no [`TicketHold`]. A statement that shows the block of `lost_ticket` counts as final.

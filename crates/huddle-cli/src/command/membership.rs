@@ -133,11 +133,13 @@ impl JoinCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let client = context.connect_node()?;
         let invite = read_secret_argument(self.invite)?;
-        let has_secret = huddle_engine::parse_payment_code(&invite).is_ok_and(|code| code.invite.secret.is_some());
+        let member_code = huddle_engine::parse_payment_code(&invite).ok();
+        let has_secret = member_code.as_ref().is_some_and(|code| code.invite.secret.is_some());
         let status = client.join_group(&JoinRequest { invite, name: self.name }).await?;
         let text = format!("Joined \"{}\".", status.settings.name);
         let group = GroupContext::new(context, &client, status)?;
-        match self.wait.run_with_timeout(group.client.wait_for_status(Status::is_participating)).await? {
+        let has_joined = |status: &Status| status.is_participating() && !(status.is_visit && member_code.is_some());
+        match self.wait.run_with_timeout(group.client.wait_for_status(has_joined)).await? {
             Some(status) if has_secret && status.is_customer => Err(build_error(
                 "invalid_invite",
                 "the group has not accepted the invite, so this device stays a customer; ask a host to appoint it",

@@ -54,6 +54,7 @@ fn format_purchase(view: &PurchaseView) -> Result<[String; 6]> {
     state.extend(
         (view.refunded_amount > 0).then(|| format!(", {} refunded", currency.format_money(view.refunded_amount))),
     );
+    state.extend(view.duplicate_of.as_ref().map(|id| format!(", PAID TWICE with {id}: ask the staff for a refund")));
     Ok([
         format_time(view.unix_time_ms),
         format!("{} ({:.8})", view.stall_name, view.group_id),
@@ -71,6 +72,9 @@ fn describe_summary(summary: &CustomerSummary) -> Result<Vec<String>> {
         let held = (balance.held > 0)
             .then(|| format!(", and {} is held until a stall answers", currency.format_money(balance.held)));
         lines.push(format!("{} is left{}.", currency.format_money(balance.spendable), held.unwrap_or_default()));
+        lines.extend(
+            (balance.top_ups > 0).then(|| format!("{} is left of top-ups.", currency.format_money(balance.top_ups))),
+        );
     }
     lines.push(match (summary.next_action, &summary.purchase) {
         (_, Some(PurchaseView { stall_name, group_id, .. })) => {

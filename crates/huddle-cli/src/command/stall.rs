@@ -2,11 +2,12 @@
 
 use anyhow::Result;
 use huddle_api::{NewPrice, NewStall, Order, SalesQuery};
-use huddle_engine::{EntryPage, EntryResult, EntryView, LateSaleView, PageQuery, Status};
+use huddle_engine::{EntryPage, EntryResult, EntryView, LateSaleView, PageQuery, Phase, Status};
 
 use super::context::{Context, GroupContext};
 use super::files::read_secret_argument;
 use super::format::{append_copy_notice, format_label, format_table};
+use super::group_selection::{get_failover_origin, get_vendor, is_selected_by_id};
 use super::history::NOT_CURRENT_NOTICE;
 use super::membership::{CodeKindOption, render_qr_code};
 use crate::spreadsheet::format_time;
@@ -46,10 +47,10 @@ pub enum StallCommand {
         #[arg(long, value_name = "POSITION")]
         before: Option<u64>,
     },
-    /// Show the sales that arrived after their deadline; their seller refunds them five minutes later unless they are accepted
+    /// Show the orders that were paid twice, and the late sales; their seller refunds a late one five minutes later unless it is accepted
     #[command(after_help = "Example:\n  huddle stall late")]
     Late,
-    /// Accept a late sale before serving it, so that it is not refunded
+    /// Accept a late sale before serving it, so that it is not refunded, or a second payment as a second order
     #[command(after_help = "Example:\n  huddle stall accept 512")]
     Accept {
         /// The sale's position, as `huddle stall late` lists it
@@ -95,17 +96,66 @@ fn is_unaccepted_late_sale(entry: &EntryView) -> bool {
     entry.late_sale.is_some_and(|late| !late.is_accepted)
 }
 
+/// A position belongs to one stall, so JSON needs `--group` once there is a failover stall.
 async fn show_late_sales(context: &Context) -> Result<()> {
-    let group = context.connect_group().await?;
-    let sales = group.client.list_late_sales().await?;
+    let (group, failovers) = connect_vendor_stalls(context, context.output.is_json).await?;
+    let (has_failovers, mut stalls) = (!failovers.is_empty(), Vec::new());
+    for stall in [group].into_iter().chain(failovers) {
+        stalls.push((stall.client.list_late_sales().await?, stall));
+    }
+    let format_stall = |(sales, stall): &(Vec<EntryView>, GroupContext)| {
+        let heading = has_failovers.then(|| format!("With --group {:.8}:\n", stall.status.group_id));
+        (!sales.is_empty()).then(|| heading.unwrap_or_default() + &format_late_sales(stall, sales))
+    };
+    let tables = Vec::from_iter(stalls.iter().filter_map(format_stall));
+    context
+        .output
+        .print_value(&stalls[0].0, if tables.is_empty() { "No late sales.".to_owned() } else { tables.join("\n\n") })?;
+    for (sales, stall) in &stalls {
+        for sale in sales.iter().filter(|sale| sale.late_sale.is_some_and(|late| late.is_refund_automatic)) {
+            stall.client.record_late_sale_display(sale.position).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the selected stall. Unless `is_single` or `--group` is an id, also returns its failover stalls, and the other stalls of its
+/// vendor that may still sell: a printed code outlives a reopening.
+async fn connect_vendor_stalls(context: &Context, is_single: bool) -> Result<(GroupContext, Vec<GroupContext>)> {
+    if is_single {
+        return Ok((context.connect_group().await?, Vec::new()));
+    }
+    let (client, (group, mut others)) = (context.connect_node()?, context.connect_stall().await?);
+    if get_vendor(&group.status).is_some() && !is_selected_by_id(group.status.group_id, context.group.as_deref()) {
+        for status in client.list_stored_groups().await?.groups {
+            let is_listed = others.iter().chain([&group]).any(|each| each.status.group_id == status.group_id);
+            let is_running = !status.is_customer && matches!(status.phase, Phase::Voting | Phase::Following);
+            if is_running && !is_listed && get_vendor(&status) == get_vendor(&group.status) {
+                others.push(GroupContext::new(context, &client, status)?);
+            }
+        }
+    }
+    Ok((group, others))
+}
+
+fn is_duplicate_sale(entry: &EntryView) -> bool {
+    entry.late_sale.is_some_and(|late| late.is_duplicate)
+}
+
+fn format_late_sales(group: &GroupContext, sales: &[EntryView]) -> String {
     let build_row = |sale: &EntryView| {
-        let action = match sale.late_sale {
+        let mut action = match sale.late_sale {
+            Some(late) if late.is_duplicate => "refund it, unless two were served".to_owned(),
             Some(late) if late.is_refund_submitted => "refund pending".to_owned(),
             Some(LateSaleView { refund_at_ms: Some(time_ms), .. }) => format!("refund at {}", format_time(time_ms)),
             Some(late) if late.is_refund_automatic => "refund in 5 minutes".to_owned(),
             Some(late) if late.is_interrupted => "paid in time before a restart: accept it if it was served".to_owned(),
             _ => "ask the other staff, then accept or refund it".to_owned(),
         };
+        action.extend(sale.late_sale.and_then(|late| late.other_attempt).map(|other| {
+            let state = if other.is_refunded { "refunded" } else { "paid too" };
+            format!("; the same order is {state} at position {} of stall {:.8}", other.position, other.group_id)
+        }));
         [
             sale.position.to_string(),
             sale.order_number.clone().unwrap_or_default(),
@@ -114,33 +164,29 @@ async fn show_late_sales(context: &Context) -> Result<()> {
             action,
         ]
     };
-    let text = match sales.is_empty() {
-        true => "No late sales.".to_owned(),
-        false => format!(
-            "LATE, do not serve. To serve one, first run `huddle stall accept POSITION`.\n{}",
-            format_table(&["POSITION", "ORDER", "CUSTOMER", "AMOUNT", "NEXT"], sales.iter().map(build_row))
-        ),
-    };
-    context.output.print_value(&sales, text)?;
-    for sale in sales.iter().filter(|sale| sale.late_sale.is_some_and(|late| late.is_refund_automatic)) {
-        group.client.record_late_sale_display(sale.position).await?;
+    let mut lines = Vec::new();
+    if !sales.iter().all(is_duplicate_sale) {
+        lines.push("LATE, do not serve. To serve one, first run `huddle stall accept POSITION`.".to_owned());
     }
-    Ok(())
+    if sales.iter().any(is_duplicate_sale) {
+        lines.push("PAID TWICE, serve once. Run `huddle refund POSITION`, or `huddle stall accept POSITION` for a second order.".to_owned());
+    }
+    lines.push(format_table(&["POSITION", "ORDER", "CUSTOMER", "AMOUNT", "NEXT"], sales.iter().map(build_row)));
+    lines.join("\n")
 }
 
 /// A position belongs to one stall, so JSON and a cursor need `--group` once there is a failover stall.
 async fn list_sales(context: &Context, limit: usize, cursor: Option<u64>) -> Result<()> {
-    let (group, failovers) = match context.output.is_json || cursor.is_some() {
-        true => (context.connect_group().await?, Vec::new()),
-        false => context.connect_stall().await?,
-    };
+    let (group, failovers) = connect_vendor_stalls(context, context.output.is_json || cursor.is_some()).await?;
     let (page, mut text) = read_sales(&group, limit, cursor).await?;
     if !failovers.is_empty() {
         text = format!("At the stall {:.8}:\n{text}", group.status.group_id);
     }
     for failover in failovers {
         let (_, table) = read_sales(&failover, limit, None).await?;
-        text += &format!("\n\nAt its failover stall {:.8}:\n{table}", failover.status.group_id);
+        let is_own = get_failover_origin(&failover.status) == Some(group.status.group_id);
+        let role = if is_own { "its failover stall" } else { "the vendor's stall" };
+        text += &format!("\n\nAt {role} {:.8}:\n{table}", failover.status.group_id);
     }
     context.output.print_value(&page, text)
 }
@@ -160,6 +206,7 @@ async fn read_sales(group: &GroupContext, limit: usize, cursor: Option<u64>) -> 
     let build_row = |entry: &EntryView| {
         let amount = i128::from(entry.amount.unwrap_or_default());
         let (kind, customer, amount) = match (entry.refunded_position, entry.result) {
+            (None, _) if is_duplicate_sale(entry) => ("DUPLICATE sale", &entry.account, amount),
             (None, _) if is_unaccepted_late_sale(entry) => ("LATE sale", &entry.account, amount),
             (None, _) => ("sale", &entry.account, amount),
             (Some(_), EntryResult::Applied) => ("refund", &entry.counterparty, -amount),
@@ -178,7 +225,7 @@ async fn read_sales(group: &GroupContext, limit: usize, cursor: Option<u64>) -> 
     let header = ["POSITION", "ORDER", "TIME", "KIND", "CUSTOMER", "AMOUNT", "MEMO"];
     let mut text = format_table(&header, page.entries.iter().map(build_row));
     if page.entries.iter().any(|entry| is_unaccepted_late_sale(entry) && entry.refunded_amount == Some(0)) {
-        text += "\nDo not serve a LATE sale; see `huddle stall late`.";
+        text += "\nDo not serve a LATE or DUPLICATE sale; see `huddle stall late`.";
     }
     if page.entries.len() == limit {
         text += &format!("\nFor older entries, pass --before {}.", page.next_cursor);

@@ -61,7 +61,7 @@ struct Export {
 impl Export {
     fn new(group: Group, query: ExportQuery) -> ApiResult<Self> {
         let (status, is_current) = (group.get_status()?, group.get_balance()?.is_current);
-        if !group.is_visit() || query.scope == Scope::All {
+        if !status.is_visit || query.scope == Scope::All {
             group.read(|engine, _| {
                 let position = match query.scope {
                     Scope::Own => engine.find_history_gap(),
@@ -75,7 +75,12 @@ impl Export {
             })?;
         }
         let currency = status.settings.get_currency().map_err(ApiError::from_invalid_argument)?;
-        Ok(Self { group, query, currency, own_key: status.key, is_current, positions: 0..status.log_head.length })
+        if query.scope == Scope::Own {
+            // An error must precede the response's header.
+            group.read_known_history(PageQuery { cursor: 0, limit: 1, is_descending: false })?;
+        }
+        let end = if query.scope == Scope::Own { group.get_history_end()? } else { status.log_head.length };
+        Ok(Self { group, query, currency, own_key: status.key, is_current, positions: 0..end })
     }
 
     fn encode_next_page(&mut self) -> huddle_node::Result<Option<Vec<u8>>> {
@@ -83,7 +88,10 @@ impl Export {
             return Ok(None);
         }
         let query = PageQuery { cursor: self.positions.start, limit: PageQuery::MAX_LIMIT, is_descending: false };
-        let mut page = read_scope(&self.group, self.query.scope, query)?;
+        let mut page = match self.query.scope {
+            Scope::Own => self.group.read_known_history(query)?,
+            Scope::All => read_scope(&self.group, Scope::All, query)?,
+        };
         page.entries.retain(|entry| self.positions.contains(&entry.position));
         let is_first_page = std::mem::replace(&mut self.positions.start, page.next_cursor) == 0;
         Ok((!page.entries.is_empty()).then(|| match self.query.format {
@@ -123,9 +131,11 @@ impl Export {
             let is_own = label.as_ref().is_some_and(|label| label.key == Some(self.own_key));
             entry.amount.filter(|_| is_own).map_or(0, i128::from)
         };
+        let is_visit_purchase = entry.submission_id.is_some()
+            && entry.account.as_ref().is_some_and(|label| label.id == AccountLabel::NO_ACCOUNT);
         match (entry.kind, entry.result) {
-            // A visited stall has no entries for refunds.
-            (EntryKind::Transfer, EntryResult::Applied) if self.group.is_visit() => {
+            // A purchase without an account has no entries for its refunds.
+            (EntryKind::Transfer, EntryResult::Applied) if is_visit_purchase => {
                 i128::from(entry.refunded_amount.unwrap_or(0)) - get_own_amount(&entry.account)
             }
             (EntryKind::Funded, _) => get_own_amount(&entry.account),

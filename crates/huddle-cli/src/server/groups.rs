@@ -53,8 +53,8 @@ async fn get_status(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Statu
     Ok(Json(group.get_status()?))
 }
 
-/// Waits until the visited stall `group` has told its refunds. Fails with `not_caught_up` after 3 s.
-async fn refresh_visit(group: &Group) -> ApiResult<()> {
+/// Waits until the visited stall `group` has told its refunds. Fails with `not_caught_up` once it is silent for 3 s after `deadline`.
+async fn refresh_visit(group: &Group, deadline: Instant) -> ApiResult<()> {
     let mut changes = group.watch_changes();
     group.wake()?;
     loop {
@@ -64,7 +64,13 @@ async fn refresh_visit(group: &Group) -> ApiResult<()> {
                 _ = tokio::time::timeout(BARRIER_POLL_INTERVAL, changes.changed()).await
             }
             balance if balance.is_current => return Ok(()),
-            _ => return Err(huddle_node::Error::from(huddle_engine::Error::NotCaughtUp).into()),
+            _ if Instant::now() >= deadline => {
+                return Err(huddle_node::Error::from(huddle_engine::Error::NotCaughtUp).into());
+            }
+            _ => {
+                tokio::time::sleep(BARRIER_POLL_INTERVAL).await;
+                group.wake()?;
+            }
         }
     }
 }
@@ -74,13 +80,13 @@ async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiR
     if !query.barrier {
         return Ok(());
     }
-    if group.is_visit() {
-        return refresh_visit(group).await;
+    let deadline = Instant::now() + timeout;
+    if group.get_status()?.is_visit {
+        return refresh_visit(group, deadline).await;
     }
     if timeout.is_zero() {
         return Ok(group.wait_for_barrier().await?);
     }
-    let deadline = Instant::now() + timeout;
     let barrier = group.update(|engine, now| Ok(engine.request_barrier(now)))?;
     // The engine sends no notification for a barrier that passes after its own timeout.
     loop {

@@ -111,7 +111,7 @@ async fn read_sales(
     Ok(Json(group.read(|engine, _| engine.read_sales(build_page_query(query.order, query.cursor, query.limit)))?))
 }
 
-/// List the newest 100 sales that reached this device after their deadline, and are neither accepted nor refunded
+/// List the newest 100 sales that are late or charge an order twice, and are neither accepted nor refunded
 #[utoipa::path(get, path = "/v1/groups/{group_id}/late-sales", tag = "stalls", params(GroupPath),
     responses((status = OK, body = Vec<EntryView>)))]
 async fn list_late_sales(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<Vec<EntryView>>> {

@@ -107,11 +107,14 @@ test("a refund appears once the customer asks in range", async (context) => {
 test("a payment at a removed stall stays on Home, and the next form names it (bug 1460)", async (context) => {
   const stall = await openStall(context);
   await startUnansweredPurchase(stall);
+  // The device no longer sends a request that it has left, so the till gets it first.
+  [stall.customer.isDeaf, stall.till.isIsolated] = [true, false];
+  await waitUntil(async () => (await stall.till.runJson("balance")).final === 500);
   await stall.customer.runLine("leave");
   await stall.customer.runLine("delete");
   const page = await stall.customer.openWallet();
   await waitForText(page, "A payment of 5.00 EUR is pending");
-  stall.till.isIsolated = false;
+  stall.customer.isDeaf = false;
   await waitUntil(async () => (await stall.customer.runJson("purchases")).purchases[0].state === "paid");
   await payCode(page, stall.code, "5");
   await waitForDialogText(page, "You already paid this as order");

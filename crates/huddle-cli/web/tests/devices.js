@@ -29,6 +29,8 @@ export const MAX_QUERY_BYTES = 150;
 export class Device {
   /** Whether its frames to and from the radio emulator are dropped. */
   isIsolated = false;
+  /** Whether the frames from the radio emulator are dropped. */
+  isDeaf = false;
   /** Its larger datagrams are dropped. */
   maxSentBytes = Infinity;
   /** @type {import("node:child_process").ChildProcess | undefined} */
@@ -66,7 +68,7 @@ export class Device {
     let nodePort = 0;
     socket.on("message", (message, { port }) => {
       if (port !== radioPort) nodePort = port;
-      if (this.isIsolated || (port !== radioPort && message.length > this.maxSentBytes)) return;
+      if (this.isIsolated || (port === radioPort ? this.isDeaf : message.length > this.maxSentBytes)) return;
       socket.send(message, port === radioPort ? nodePort : radioPort, "127.0.0.1");
     });
     await once(socket, "listening");

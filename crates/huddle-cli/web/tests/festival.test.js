@@ -161,7 +161,8 @@ test("a staff phone takes a payment for the lost till, and then reopens the stal
   await saveScreenshot(sam, "stall-details");
   await clickButton(sam, "Reopen on this device");
   await submitForm(sam);
-  await waitForItem(sam, "Sales", "No sales yet");
+  await sam.getByRole("dialog").waitFor({ state: "detached" });
+  await waitForItem(sam, "Sales", "+6.00 EUR");
   await payStall(cy, sam, "4");
   const [order = ""] = await readOrder(cy, "4.00 EUR");
   await waitForItem(sam, "Sales", order, "+4.00 EUR");

@@ -83,7 +83,7 @@ async function isRefundedInFull(customer) {
   return (await customer.runJson("ticket list"))[0].remaining === 5000;
 }
 
-test("the seller refunds a late sale five minutes after it has displayed the warning", async (context) => {
+test("the seller announces the refund of a late sale, keeps its delay across a clock step, and refunds before it leaves", async (context) => {
   const { till, seller, customer, page } = await createLateSaleOfRunningSeller(context);
   await waitForDialogText(page, "This device refunds it at");
   await saveScreenshot(page, "late-sale");
@@ -92,10 +92,13 @@ test("the seller refunds a late sale five minutes after it has displayed the war
   assert.equal(await till.runLine("stall late"), "No late sales.");
 
   await seller.setClockOffset(REFUND_DELAY_MS + 5000);
+  const getLateSale = async () => (await seller.runJson("stall late"))[0];
+  await waitUntil(async () => (await getLateSale()).late_sale.refund_at_ms > Date.now() + REFUND_DELAY_MS + 5000);
+  const { position } = await getLateSale();
+  await seller.runLine("leave");
   await waitForDialogText(page, "9.00 EUR refunded");
   await waitUntil(() => isRefundedInFull(customer));
-  const { entries } = await seller.runJson("stall sales");
-  await assert.rejects(seller.runLine(`stall accept ${entries.at(-1).position}`), /is refunded/);
+  await assert.rejects(seller.runLine(`stall accept ${position}`), /is refunded/);
 });
 
 test("a late sale that staff accept is served and never refunded", async (context) => {

@@ -49,7 +49,17 @@ const ENTRY_TITLES = {
  */
 export function createActivityRows(group) {
   const entries = group.history.entries.filter((entry) => isListed(group, entry));
-  return createFeedRows(group, group.history, entries, "No activity yet.");
+  const isElsewhere = (/** @type {Schemas["PurchaseView"]} */ purchase) =>
+    purchase.group_id !== group.status.group_id && purchase.state === "paid";
+  const otherRows = group.purchases.filter(isElsewhere).map((purchase) =>
+    createRow({
+      key: `${purchase.group_id}-${purchase.id}`,
+      title: `Order ${purchase.order_number} at another till`,
+      details: [describeRefunds(group, purchase), formatTime(purchase.unix_time_ms)],
+      aside: [createAmount(group.formatMoney(-purchase.amount), "applied"), createStateBadge("applied", true)],
+    }),
+  );
+  return [...otherRows, ...createFeedRows(group, group.history, entries, otherRows.length === 0 && "No activity yet.")];
 }
 
 /**
@@ -57,11 +67,12 @@ export function createActivityRows(group) {
  * @returns {(Element | false)[]}
  */
 export function createSalesRows(group) {
-  if (group.counters.length === 1) return createFeedRows(group, group.sales, group.sales.entries, "No sales yet.");
-  const sales = group.counters.flatMap((counter) => counter.sales.entries.map((entry) => ({ counter, entry })));
+  const stalls = group.listVendorStalls();
+  if (stalls.length === 1) return createFeedRows(group, group.sales, group.sales.entries, "No sales yet.");
+  const sales = stalls.flatMap((counter) => counter.sales.entries.map((entry) => ({ counter, entry })));
   sales.sort((left, right) => right.entry.unix_time_ms - left.entry.unix_time_ms);
   // Without entries, a feed has only its pending refunds and its last row.
-  const feeds = group.counters.map((counter) => createFeedRows(counter, counter.sales, [], false));
+  const feeds = stalls.map((counter) => createFeedRows(counter, counter.sales, [], false));
   return [
     ...feeds.flatMap((rows) => rows.slice(0, -1)),
     ...sales.map(({ counter, entry }) => createEntryRow(counter, entry)),
@@ -181,7 +192,7 @@ function createEntryRow(group, entry) {
 
 /**
  * @param {Group} group
- * @param {Schemas["EntryView"]} entry
+ * @param {{refunded_amount?: number | null}} entry
  * @returns {string | undefined}
  */
 function describeRefunds(group, { refunded_amount: amount }) {
@@ -195,7 +206,12 @@ function describeRefunds(group, { refunded_amount: amount }) {
  */
 function createEntryBadge(entry) {
   const { kind, result } = entry;
-  if (isOpenLateSale(entry)) return createBadge({ text: "Late", tone: "rejected", icon: "warning" });
+  if (isOpenLateSale(entry))
+    return createBadge({
+      text: entry.late_sale?.is_duplicate ? "Paid twice" : "Late",
+      tone: "rejected",
+      icon: "warning",
+    });
   // A request shown as "Final" would read as paid.
   if (result === "applied" && !["transfer", "deposit", "funded"].includes(kind))
     return createBadge({ text: "Recorded", tone: "neutral" });

@@ -8,7 +8,8 @@ import { getState } from "./states.js";
 /** @import { Schemas } from "../common/http.js" */
 /**
  * Pending if it has no entry.
- * @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"], isAtOtherStall?: boolean}} Attempt
+ * @typedef {{submission: Schemas["SubmissionView"], entry?: Schemas["EntryView"], isAtOtherStall?: boolean,
+ *   isSigned?: boolean}} Attempt
  */
 
 const ACKNOWLEDGED_KEY = "huddle-acknowledged";
@@ -231,11 +232,23 @@ export class FormAttempts {
     // The question about a known attempt follows that about the history, so its answer covers both.
     if (this.#confirmedId && [this.#confirmedId, INCOMPLETE_HISTORY_ID].includes(id)) return true;
     if (this.element.querySelector("input")?.value === id) return false;
-    const checkbox = createElement("input", { type: "checkbox", value: id });
-    this.element.replaceChildren(createElement("label", { class: "choice" }, checkbox, label));
-    this.element.hidden = false;
-    if (checkbox.form) checkbox.form.onsubmit = () => void (this.#confirmedId = checkbox.checked ? id : undefined);
+    this.#showChoices("checkbox", { [id]: label });
     return false;
+  }
+
+  /**
+   * @param {"checkbox" | "radio"} type
+   * @param {Record<string, string>} labels By the value that each choice confirms.
+   * @returns {void}
+   */
+  #showChoices(type, labels) {
+    const inputs = Object.keys(labels).map((value) => createElement("input", { type, value, name: "confirmation" }));
+    this.element.replaceChildren(
+      ...inputs.map((input) => createElement("label", { class: "choice" }, input, labels[input.value])),
+    );
+    this.element.hidden = false;
+    const form = inputs[0]?.form;
+    if (form) form.onsubmit = () => void (this.#confirmedId = inputs.find((input) => input.checked)?.value);
   }
 
   /**
@@ -285,6 +298,20 @@ export class FormAttempts {
         : "The first attempt went through";
     const location = attempt.isAtOtherStall ? " at this vendor’s other stall" : "";
     throw new Error(`${outcome}${location} on ${formatTime(entry.unix_time_ms)}. This would be a second one.`);
+  }
+
+  /**
+   * Throws until the user has said whether a purchase repeats the pending one `id`.
+   * @param {string} id
+   * @param {string} question
+   * @returns {boolean} Whether it is a further order.
+   */
+  askForFurtherOrder(id, question) {
+    const retryId = `retry:${id}`;
+    if (this.#confirmedId === id || this.#confirmedId === retryId) return this.#confirmedId === id;
+    if (this.element.querySelector("input")?.value !== retryId)
+      this.#showChoices("radio", { [retryId]: "It is the same order", [id]: "I want a second one" });
+    throw new Error(question);
   }
 
   /**

@@ -114,6 +114,10 @@ export class Group extends EventTarget {
   replacement;
   /** @type {Group[]} This stall, and those that serve the same printed code: its origin and the failover stalls. */
   counters = [this];
+  /** @type {Group[]} The vendor's other stalls of whose staff this device is. An earlier printed code may still sell there. */
+  otherStalls = [];
+  /** What is left of the top-ups at the other stalls of `purchases`. */
+  otherTopUps = 0;
   /** @type {Schemas["Status"] | undefined} The kitty on this device that continues this one. */
   successor;
   /** @type {Schemas["DebtsView"] | undefined} Absent at a stall, unless its members share expenses. */
@@ -180,7 +184,7 @@ export class Group extends EventTarget {
       }
       const refreshRequest = new Promise((resolve) => (this.#requestRefresh = () => resolve(undefined)));
       await this.#loadState().then(
-        () => signal.aborted || this.counters.forEach((each) => each.dispatchEvent(new Event("change"))),
+        () => signal.aborted || this.listVendorStalls().forEach((each) => each.dispatchEvent(new Event("change"))),
         (error) => signal.aborted || onError(error),
       );
       await waitForDelay(MIN_REFRESH_INTERVAL_MS);
@@ -243,7 +247,7 @@ export class Group extends EventTarget {
     await this.#loadMembers();
     this.requests = await fetchJson("GET", `${this.path}/requests`);
     this.forkProofs = await fetchJson("GET", `${this.path}/fork-proofs`);
-    if (this.status.is_visit) this.purchases = await fetchPurchases(this.status.group_id);
+    if (this.status.is_visit || (this.status.stall && !this.isOpen())) await this.#loadPurchases();
     this.ticketList = await fetchTickets(this.status.settings);
     await this.#loadReferences();
     if (this.#isKitty()) await this.#loadKitty();
@@ -310,14 +314,39 @@ export class Group extends EventTarget {
   }
 
   /** @returns {Promise<void>} */
+  async #loadPurchases() {
+    this.purchases = await fetchPurchases(this.status.group_id);
+    let sum = 0;
+    for (const id of new Set(this.purchases.map((purchase) => purchase.group_id))) {
+      if (id === this.status.group_id) continue;
+      /** @type {Schemas["Status"] | undefined} */
+      const status = await fetchOptionalJson(`/v1/groups/${id}`);
+      if (status?.is_visit && getOriginId(status) === getOriginId(this.status))
+        sum += (await fetchJson("GET", `/v1/groups/${id}/balance`)).spendable;
+    }
+    this.otherTopUps = sum;
+  }
+
+  /** @returns {Group[]} */
+  listVendorStalls() {
+    return [...this.counters, ...this.otherStalls];
+  }
+
+  /** @returns {Promise<void>} */
   async #loadStall() {
     await this.#loadSales();
     /** @type {Schemas["GroupList"]} */
     const { groups } = await fetchJson("GET", "/v1/groups");
     this.replacement = findReplacement(groups, this.status.group_id);
     for (const status of groups) {
-      if (!status.is_customer && getOriginId(status) === getOriginId(this.status)) await this.loadCounter(status);
+      const isOfVendor = this.isVendorStaff() && status.stall?.vendor === this.status.stall?.vendor;
+      const isCounter = getOriginId(status) === getOriginId(this.status);
+      if (!status.is_customer && (isCounter || (isOfVendor && isOpenPhase(status.phase))))
+        await this.loadCounter(status);
     }
+    const isRunning = (/** @type {Group} */ each) =>
+      groups.some((status) => status.group_id === each.status.group_id && isOpenPhase(status.phase));
+    this.otherStalls = this.otherStalls.filter(isRunning);
     const origin = this.counters.find((each) => !each.status.stall?.failover_for && each.isOpen()) ?? this;
     const { epoch } = origin.status;
     if (!this.isOpen() || !this.isHost() || this.replacement || this.isClosing()) this.stallCode = undefined;
@@ -335,17 +364,19 @@ export class Group extends EventTarget {
   }
 
   /**
-   * Adds the stall of `status` to `counters`, or reads its sales again.
+   * Adds the stall of `status` to `counters` or `otherStalls`, or reads its sales again.
    * @param {Schemas["Status"]} status
    * @returns {Promise<Group>}
    */
   async loadCounter(status) {
-    const counter = this.counters.find((each) => each.status.group_id === status.group_id) ?? new Group(status);
+    const stalls = getOriginId(status) === getOriginId(this.status) ? this.counters : this.otherStalls;
+    const counter = stalls.find((each) => each.status.group_id === status.group_id) ?? new Group(status);
     if (counter === this) return counter;
-    if (!this.counters.includes(counter)) this.counters.push(counter);
+    if (!stalls.includes(counter)) stalls.push(counter);
     counter.status = status;
     counter.#requestRefresh = () => this.#requestRefresh();
-    if (this.#streamSignal && counter.#streamSignal !== this.#streamSignal)
+    // A browser has too few connections for a stream of every earlier stall.
+    if (stalls === this.counters && this.#streamSignal && counter.#streamSignal !== this.#streamSignal)
       void counter.#followStream(this.#streamSignal);
     await counter.#loadActivity();
     await counter.#loadMembers();
@@ -481,10 +512,10 @@ export class Group extends EventTarget {
 
   /**
    * @param {number} position
-   * @returns {string | number} A key that differs among `counters`, each of which has its own positions.
+   * @returns {string | number} A key that differs among the stalls of a vendor, each of which has its own positions.
    */
   getRowKey(position) {
-    return this.status.stall?.failover_for ? `${this.status.group_id}-${position}` : position;
+    return this.status.stall?.vendor ? `${this.status.group_id}-${position}` : position;
   }
 
   /** @returns {boolean} Whether this device no longer takes part. */

@@ -6,7 +6,7 @@ import { fetchJson } from "../common/http.js";
 import { scanCode } from "./codes.js";
 import { createBadge, createNotice, createRow, saveFile } from "./components.js";
 import { loadDialog } from "./dialog.js";
-import { findReplacement, findSuccessor, isOpenPhase } from "./group.js";
+import { findReplacement, findSuccessor, getOriginId, isOpenPhase } from "./group.js";
 import { openDeleteForm } from "./membership.js";
 import { showGroup } from "./navigation.js";
 import { HELD_VALUE_TEXT } from "./purchase.js";
@@ -28,17 +28,28 @@ export function renderHome({ groups, unavailable }, { tickets, error }, hasEvide
   const visits = groups.filter((status) => status.is_visit);
   // A stall that was removed from the list can still hold value.
   const heldBalances = visits.some((status) => status.pending_count > 0) ? [] : (summary?.balances ?? []);
+  const isValueHeld = summary?.balances.some(({ held }) => held > 0) ?? true;
+  const topUps = (summary?.balances ?? []).filter((balance) => balance.top_ups);
+  // The screen of a visited stall covers its failover stalls.
+  const isListed = (/** @type {Schemas["Status"]} */ status) =>
+    !status.is_visit || !visits.some((other) => other !== status && other.group_id === getOriginId(status));
   document.title = "Huddle wallet";
   updateChildren("title", [createElement("h1", {}, "Huddle")]);
   updateChildren(
     "welcome",
     tickets.length > 0
-      ? [...createRemainders(tickets), visits.length > 0 && createElement("small", {}, REFUND_HINT)]
-      : createWelcome(),
+      ? [
+          ...createRemainders(tickets),
+          ...topUps.map(createTopUpRemainder),
+          visits.length > 0 && createElement("small", {}, REFUND_HINT),
+        ]
+      : [...createWelcome(), ...topUps.map(createTopUpRemainder)],
   );
   updateChildren("home-notices", [
     ...createTicketNotices({ tickets: [], error }),
-    ...groups.filter((status) => isPendingShown(status, groups)).map(createPendingNotice),
+    ...groups
+      .filter((status) => isPendingShown(status, groups))
+      .map((status) => createPendingNotice(status, isValueHeld)),
     ...heldBalances.filter(({ held }) => held > 0).map(createHeldValueNotice),
   ]);
   updateChildren(
@@ -47,7 +58,7 @@ export function renderHome({ groups, unavailable }, { tickets, error }, hasEvide
   );
   updateChildren("ticket-evidence", [hasEvidence && createButton("Proofs of refunds", openEvidenceDialog)]);
   updateChildren("group-list", [
-    ...groups.map((status) =>
+    ...groups.filter(isListed).map((status) =>
       createRow({
         key: status.group_id,
         title: status.settings.name ?? "",
@@ -79,11 +90,15 @@ function isPendingShown(status, groups) {
 
 /**
  * @param {Schemas["Status"]} status Of a group in which this account has a pending submission.
+ * @param {boolean} isValueHeld Whether any purchase without an account is signed and unanswered.
  * @returns {Element}
  */
-function createPendingNotice({ settings, is_customer: isCustomer }) {
+function createPendingNotice({ settings, is_customer: isCustomer, is_visit: isVisit }, isValueHeld) {
   const [title, text] = isCustomer
-    ? [`A payment at “${settings.name}” is pending`, HELD_VALUE_TEXT]
+    ? [
+        `A payment at “${settings.name}” is pending`,
+        isVisit && !isValueHeld ? "It waits for the stall, and has taken nothing yet." : HELD_VALUE_TEXT,
+      ]
     : [`An entry in “${settings.name}” is pending`, "It may still complete, so do not type it in again."];
   return createNotice({ tone: "pending", icon: "clock", title, text });
 }
@@ -97,6 +112,14 @@ function createHeldValueNotice(balance) {
   return createNotice({ tone: "pending", icon: "clock", title, text: HELD_VALUE_TEXT });
 }
 
+/**
+ * @param {Schemas["CustomerBalance"]} balance
+ * @returns {Element}
+ */
+function createTopUpRemainder(balance) {
+  return createElement("small", {}, `And ${formatMoney(balance.top_ups ?? 0, balance)} of top-ups`);
+}
+
 /** @returns {Element[]} */
 function createWelcome() {
   return [
@@ -107,12 +130,14 @@ function createWelcome() {
 
 /**
  * @param {Schemas["TicketView"][]} tickets
- * @returns {Element[]} The sum in each currency.
+ * @returns {Element[]} The sum for each operator and currency, because a stall accepts only one of them.
  */
 function createRemainders(tickets) {
-  const sums = [...Map.groupBy(tickets, (ticket) => ticket.currency).values()].map((each) =>
+  const hasSeveralIssuers = new Set(tickets.map((ticket) => ticket.issuer)).size > 1;
+  const sums = [...Map.groupBy(tickets, (ticket) => `${ticket.issuer} ${ticket.currency}`).values()].flatMap((each) => [
     createElement("strong", {}, formatMoney(sumRemainders(each), each[0] ?? {})),
-  );
+    ...(hasSeveralIssuers ? [createElement("small", {}, `from operator ${each[0]?.issuer.slice(0, 8)}`)] : []),
+  ]);
   const label = createElement("small", {}, tickets.length > 1 ? "Left on your tickets" : "Left on your ticket");
   return [label, ...sums, createButton("Pay a stall", () => scanCode("stall"))];
 }
@@ -143,7 +168,7 @@ function createTicketRow(ticket) {
 function describeRole(status, groups) {
   if (findReplacement(groups, status.group_id)) return "Replaced";
   if (findSuccessor(groups, status)) return "Continued";
-  if (status.fault?.code === "join_rejected") return "Not admitted";
+  if (status.fault?.code === "join_rejected" && !status.is_visit) return "Not admitted";
   if (!status.stall && isOpenPhase(status.phase) && status.needed_voter_count > 0) return "Too few members in range";
   if (status.stall && status.phase === "dissolved") return "Closed";
   if (!status.stall || !["voting", "following", "resuming"].includes(status.phase)) return formatCode(status.phase);

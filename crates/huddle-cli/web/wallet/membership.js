@@ -108,9 +108,16 @@ export function openHostDialog(group) {
  * @returns {void}
  */
 export function openSleepForm(group) {
-  const text = group.isNeededForQuorum()
-    ? "The group is too small to go on without this device. Every payment waits until you wake up."
-    : "This device stops voting and saves power. You keep your money and can still be paid.";
+  const hasStandby =
+    group.isVendorStaff() &&
+    group.status.voter_count === 1 &&
+    group.listOtherMembers().some((member) => member.is_host);
+  const text =
+    hasStandby && group.isNeededForQuorum()
+      ? "Another staff device in range takes over the printed code. Refunds of this device’s sales wait until you wake up."
+      : group.isNeededForQuorum()
+        ? "The group is too small to go on without this device. Every payment waits until you wake up."
+        : "This device stops voting and saves power. You keep your money and can still be paid.";
   openForm({
     title: "Go to sleep",
     fields: [createElement("p", {}, text)],

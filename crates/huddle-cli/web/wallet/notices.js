@@ -187,7 +187,9 @@ export function createNotices(group) {
     condition && createNotice({ ...condition, action: createConditionAction(group) }),
     createClosingNotice(group),
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
-    status.holds_only_copy && group.isOpen() ? createNotice(ONLY_COPY_NOTICE) : undefined,
+    group.counters.some((each) => each.status.holds_only_copy && each.isOpen())
+      ? createNotice(ONLY_COPY_NOTICE)
+      : undefined,
     createWithdrawalNotice(group),
     createJoinRefusalNotice(group),
     createVoteNotice(group),

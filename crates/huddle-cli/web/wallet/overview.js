@@ -52,7 +52,9 @@ export function renderGroup(group) {
   updateChildren("balance", isCustomer ? createRemainder(group) : createBalance(group));
   updateChildren(
     "purchase",
-    group.status.is_visit ? createVisitCards(group) : [isCustomer && createPurchaseCard(group)],
+    group.status.is_visit || group.purchases.length > 0
+      ? createVisitCards(group)
+      : [isCustomer && createPurchaseCard(group)],
   );
   updateChildren("actions", createActions(group));
   const requests = group.requests.filter((request) => group.isOpen() && !(request.is_expense && group.debts));
@@ -109,7 +111,7 @@ function createBalance(group) {
  * @returns {(Element | false)[]}
  */
 function createRemainder(group) {
-  const { final } = group.balance;
+  const final = group.balance.final + group.otherTopUps;
   const { tickets, error } = group.ticketList;
   return [
     createElement("small", {}, tickets.length > 1 ? "Left on your tickets" : "Left on your ticket"),
@@ -154,8 +156,10 @@ function createDetails(group) {
   const isMember = !status.is_customer;
   const tills = group.counters.flatMap((each) => each.members.filter(({ key }) => key === each.status.stall?.till));
   const takings = tills.reduce((sum, till) => sum + till.balance, 0);
+  const isCatchingUp = group.counters.some(({ status }) => !status.is_current && !status.needed_voter_count);
+  const takingsNote = isCatchingUp ? ", and this device is still fetching sales" : "";
   const values = {
-    Takings: group.isStaff() && tills.length > 0 && group.formatMoney(takings),
+    Takings: group.isStaff() && tills.length > 0 && `${group.formatMoney(takings)}${takingsNote}`,
     "This device": !status.is_visit && formatCode(status.phase),
     "Credit limit": !status.stall && group.formatMoney(status.settings.credit_limit ?? 0),
     "Final entries": isMember && String(status.log_head.length),

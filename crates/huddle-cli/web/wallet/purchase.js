@@ -33,7 +33,7 @@ const MERGED_ORDER_TEXT =
 const repeatedIds = new Set();
 
 export const HELD_VALUE_TEXT =
-  "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement.";
+  "What it took from your ticket is held until the stall answers. If its till is lost, the operator returns that at settlement, unless the staff’s records show the sale.";
 
 /**
  * @param {boolean} isVerified
@@ -58,7 +58,9 @@ export async function openPurchaseForm(code, preview, ticket) {
   const buildRequest = (amount) => ({ purchase: { payee: "", amount } });
   /** @type {Schemas["Status"] | undefined} */
   const status = await fetchOptionalJson(groupPath);
-  const isVisit = preview.is_customer_code && (status?.is_visit ?? true);
+  // Former staff and members pay as customers beside their store.
+  const isVisit =
+    preview.is_customer_code && (!status || status.is_visit || ["leaving", "left"].includes(status.phase));
   if (status?.key === preview.stall?.till && preview.stall?.vendor) {
     openDialog("Pay a stall", createAlert("This is the code of your own stall. Show it to your customers."));
     return;
@@ -155,9 +157,14 @@ export async function openPurchaseForm(code, preview, ticket) {
         const isSameCode = getPayment(earlier.submission.request)?.reference === (reference ?? "");
         if (isSameCode && !price && !isVisit) repeatedIds.add(earlier.submission.id);
         if (isSameCode && (price || !isVisit)) return earlier.submission;
-        isFurtherOrder = Boolean(isVisit);
       }
-      attempts.checkRepeat(earlier);
+      if (isVisit && earlier && !earlier.entry) {
+        const outcome = earlier.isSigned ? "may still complete" : "has not been sent";
+        const question = `The first attempt is pending, and ${outcome}. Is this the same order?`;
+        isFurtherOrder = attempts.askForFurtherOrder(earlier.submission.id, question);
+        // The node replaces an unsigned attempt. It keeps the retry of a signed one at the same till, unless that is left.
+        if (earlier.isSigned && !isFurtherOrder) await fetchJson("POST", `${groupPath}/leave`);
+      } else attempts.checkRepeat(earlier);
       await checkCurrentFunds(amount).catch(async (error) => {
         if (!mayHaveCredits) throw error;
         // Without a current balance the node keeps the purchase, and judges it once the stall answers.
@@ -344,16 +351,21 @@ export function createPurchaseCard(group) {
  * @param {State} state
  * @param {number | null} [amount]
  * @param {string | null} [reason]
- * @param {boolean} mayHoldValue False if the purchase is known to be unsigned.
+ * @param {Schemas["PurchaseView"]} [purchase] Present at a visited stall.
  * @returns {HTMLElement | undefined}
  */
-export function createUnpaidCard(group, state, amount, reason, mayHoldValue = true) {
+export function createUnpaidCard(group, state, amount, reason, purchase) {
   if (state === "applied") return undefined;
   const isPending = state === "pending";
   const isOutOfRange = group.status.needed_voter_count > 0 || group.status.phase === "leaving";
-  const pendingText = isOutOfRange
-    ? `The stall is not answering, and the payment may still complete. ${mayHoldValue ? HELD_VALUE_TEXT : ""}`
-    : "Stay near the stall. The payment is not final, but it may still complete.";
+  const heldText = purchase?.state === "waiting" ? "" : HELD_VALUE_TEXT;
+  const isUnsentPrice = purchase?.state === "waiting" && purchase.reference.startsWith("price:");
+  const priceHint = isUnsentPrice ? "If its till is lost, ask the staff for a new price code." : "";
+  const pendingText = purchase?.is_left
+    ? `You left this payment, so this device no longer sends it. ${heldText}`
+    : isOutOfRange
+      ? `The stall is not answering, and the payment may still complete. ${heldText}${priceHint}`
+      : "Stay near the stall. The payment is not final, but it may still complete.";
   const text = isPending ? pendingText : describeReason(reason);
   return createElement(
     "div",
@@ -363,18 +375,23 @@ export function createUnpaidCard(group, state, amount, reason, mayHoldValue = tr
     createStateBadge(state),
     createElement("p", {}, text),
     isPending &&
+      Boolean(purchase?.customer_key) &&
+      createElement("small", {}, `Staff see it as customer ${purchase?.customer_key?.slice(0, 6)}.`),
+    isPending &&
+      !purchase?.is_left &&
       !["leaving", "left"].includes(group.status.phase) &&
-      createButton("Leave this stall", () => openLeaveStallForm(group)),
+      createButton("Leave this stall", () => openLeaveStallForm(purchase?.group_id ?? group.status.group_id)),
   );
 }
 
 /**
- * @param {Group} group A stall with a pending purchase.
+ * @param {string} groupId A stall with a pending purchase.
  * @returns {void}
  */
-function openLeaveStallForm(group) {
+function openLeaveStallForm(groupId) {
   const text =
     "Leaving lets you pay at this vendor’s other stalls. This payment may still complete, so ask the vendor first.";
   const fields = [createElement("p", {}, text)];
-  openForm({ title: "Leave this stall", fields, submitLabel: "Leave", submit: () => group.sendCommand("leave") });
+  const submit = () => fetchJson("POST", `/v1/groups/${groupId}/leave`);
+  openForm({ title: "Leave this stall", fields, submitLabel: "Leave", submit });
 }

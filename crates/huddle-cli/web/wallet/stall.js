@@ -1,7 +1,7 @@
 // What a stall's staff see and do: its code, price codes, and reopening.
 
 import { createButton, createElement } from "../common/dom.js";
-import { formatTime } from "../common/format.js";
+import { formatCount, formatTime } from "../common/format.js";
 import { ApiError, fetchJson, waitForDelay } from "../common/http.js";
 import { createNotice } from "./components.js";
 import { createAlert, loadDialog, openDialog, openForm, openLiveDialog, runAction } from "./dialog.js";
@@ -42,7 +42,9 @@ export function isOpenLateSale(sale) {
  */
 export function createLateSaleNotices(group) {
   const isCovered = document.querySelector("dialog[open]") !== null;
-  return group.counters.flatMap((each) => each.lateSales.map((sale) => createLateSaleNotice(each, sale, isCovered)));
+  return group
+    .listVendorStalls()
+    .flatMap((each) => each.lateSales.map((sale) => createLateSaleNotice(each, sale, isCovered)));
 }
 
 /**
@@ -69,17 +71,26 @@ function createLateSaleNotice(group, sale, isCovered = false) {
   const buttons = createElement(
     "div",
     { class: "stack", "data-key": group.getRowKey(position) },
-    createButton("Accept and serve", acceptSale),
+    createButton(late?.is_duplicate ? "It is a second order" : "Accept and serve", acceptSale),
     group.isOpen() && group.isHost() && createButton("Refund now", () => openRefundForm(group, sale)),
   );
   const cause = late?.is_interrupted
     ? "was paid in time, just before this device stopped. Check whether it was served."
     : `arrived after its deadline, so the customer may have left or paid in another way. ${nextStep}`;
+  const otherCharge = late?.other_attempt?.is_refunded
+    ? " The customer paid it again at another till, which has refunded that. Accept this one if the order was served."
+    : " The customer paid the same order at another till too.";
+  const [title, text] = late?.is_duplicate
+    ? ["Paid twice, serve once", `${order}.${otherCharge} Refund this one, unless two were served.`]
+    : [
+        late?.is_interrupted ? "Check before serving" : "Late, do not serve",
+        `${order} ${cause}${late?.other_attempt ? otherCharge : ""}`,
+      ];
   return createNotice({
     tone: "rejected",
     icon: "warning",
-    title: late?.is_interrupted ? "Check before serving" : "Late, do not serve",
-    text: `${order} ${cause}`,
+    title,
+    text,
     action: !late?.is_refund_submitted && buttons,
   });
 }
@@ -106,10 +117,33 @@ export function openChargeForm(group) {
     const [amount, limit = 0] = [await readAmount(), group.status.settings.draw_limit];
     if (amount > limit)
       throw new Error(`A ticket pays at most ${group.formatMoney(limit)} at once. Charge it in parts.`);
-    const counter = await group.loadCounter(await fetchJson("POST", `${group.path}/serving-stall`));
-    await openPriceDialog(group, counter, amount);
+    await chargeCustomer(group, amount);
   };
   openForm({ title: "Charge a customer", fields: [field], submitLabel: "Show the price code", submit });
+}
+
+/**
+ * @param {Group} group
+ * @param {number} amount
+ * @returns {Promise<void>}
+ */
+async function chargeCustomer(group, amount) {
+  const counter = await group.loadCounter(await fetchJson("POST", `${group.path}/serving-stall`));
+  await openPriceDialog(group, counter, amount);
+}
+
+/**
+ * @param {Group} group
+ * @returns {HTMLElement | false} A warning, if a refund waits for the till of one of the vendor's stalls.
+ */
+export function createPendingRefundNotice(group) {
+  const submissions = group.listVendorStalls().flatMap((each) => [...each.submissions.values()]);
+  const count = submissions.filter(({ state, request }) => state === "pending" && "refund" in request).length;
+  const text = "It is paid only if the till of its sale returns. Otherwise repay the customer in another way.";
+  return (
+    count > 0 &&
+    createNotice({ tone: "pending", icon: "clock", title: `${formatCount(count, "refund")} pending`, text })
+  );
 }
 
 /**
@@ -172,8 +206,18 @@ async function openPriceDialog(screen, group, amount) {
     if (positions.size === 0) {
       const [title, text] = ["This device lacks some sales", "The code may be paid already."];
       const gapNotice = hasGap && createNotice({ tone: "pending", icon: "clock", title, text });
+      const tillNotice =
+        group.status.voter_count === 1 &&
+        group.status.needed_voter_count > 0 &&
+        createNotice({
+          tone: "pending",
+          icon: "warning",
+          title: "The till is out of range",
+          text: "This code pays only that till. A new one is paid to a device in range.",
+          action: createButton("Show a new code", () => runAction("Charge", () => chargeCustomer(screen, amount))),
+        });
       return screen.stallCode
-        ? [summary, gapNotice, ...screen.counters.flatMap(createOtherSaleNotices), image, ...textControls]
+        ? [summary, tillNotice, gapNotice, ...screen.counters.flatMap(createOtherSaleNotices), image, ...textControls]
         : [gapNotice || createAlert("This stall is closed or was reopened. This device has no payment for the code.")];
     }
     const sales = (await Promise.all([...positions].map((position) => group.fetchEntry(position)))).flatMap(
@@ -195,7 +239,12 @@ export function openReopenForm(group) {
     "This device becomes the till of a new stall with the same name. Add the other staff again. " +
     "The operator pays you for both stalls, so keep this one and hand in both statements.";
   const submit = async () => showGroup(await fetchJson("POST", `${group.path}/reopen`));
-  openForm({ title: "Reopen the stall", fields: [createElement("p", {}, text)], submitLabel: "Reopen", submit });
+  openForm({
+    title: "Reopen the stall",
+    fields: [createElement("p", {}, text), createPendingRefundNotice(group)],
+    submitLabel: "Reopen",
+    submit,
+  });
 }
 
 /**

@@ -8,6 +8,7 @@ import { createExpenseRow, createPaymentRows, describeScope, formatParty, hasSev
 import { createAlert, createField, loadDialog, openForm, runAction } from "./dialog.js";
 import { getOriginId, Group, isOpenPhase } from "./group.js";
 import { isAway, openSubmissionForm } from "./payments.js";
+import { createPendingRefundNotice } from "./stall.js";
 
 /** @import { Schemas } from "../common/http.js" */
 
@@ -48,7 +49,13 @@ export async function openDissolveForm(group) {
   const absentNames = absentMembers.map((member) => group.formatAccount(member));
   const absenceText = `Asleep or away: ${formatList(absentNames, MAX_LISTED_NAMES)}. What they have entered and not sent will never count.`;
   const fields = [createElement("p", {}, text), absentNames.length > 0 && createElement("p", {}, absenceText), warning];
-  if (group.isVendorStaff()) openForm({ title, fields, submitLabel, submit: () => closeStalls(group) });
+  if (group.isVendorStaff())
+    openForm({
+      title,
+      fields: [...fields, createPendingRefundNotice(group)],
+      submitLabel,
+      submit: () => closeStalls(group),
+    });
   else openSubmissionForm(group, { title, fields, submitLabel }, () => ({ dissolve: {} }));
 }
 
@@ -105,12 +112,14 @@ export function openStatementDialog(group) {
     if (hasSeveralGroups(statement.debts))
       return createKittyStatement(group, await fetchJson("GET", `${group.path}/debts`));
     const missingCount = statement.missing_account_count;
+    const total = createElement("p", { hidden: true });
     return [
       createNotice(
         statement.is_closed
           ? { tone: "final", icon: "lock", title: "Closing statement", text: "The group has certified these amounts." }
           : { tone: "pending", icon: "clock", title: "Not closed", text: "Later payments will change these amounts." },
       ),
+      total,
       group.status.pending_count > 0 &&
         createElement("p", {}, "Your pending payments and expenses are not included. The Debts tab shows them."),
       ...createSection("Who pays whom", createStatementPaymentRows(group, statement)),
@@ -123,7 +132,7 @@ export function openStatementDialog(group) {
         createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
       createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
       group.isVendorStaff() && createButton("Answer the operator’s challenge", () => openChallengeForm(group)),
-      ...(await createEarlierStatementControls(group, statement)),
+      ...(await createEarlierStatementControls(group, statement, total)),
     ];
   });
 }
@@ -254,10 +263,10 @@ function createBalanceRows(group, statement) {
 /**
  * @param {Group} group
  * @param {Schemas["StatementView"]} statement
- * @returns {Promise<Element[]>} A way to save the statement of each other stall of this vendor that settlement expects, and
- *   the takings of all that this device holds.
+ * @param {HTMLElement} total Gets the takings of all stalls of this vendor that this device holds.
+ * @returns {Promise<Element[]>} A way to save the statement of each other one that settlement expects.
  */
-async function createEarlierStatementControls(group, statement) {
+async function createEarlierStatementControls(group, statement, total) {
   if (!group.isVendorStaff()) return [];
   /** @type {Schemas["GroupList"]} */
   const { groups } = await fetchJson("GET", "/v1/groups");
@@ -268,14 +277,19 @@ async function createEarlierStatementControls(group, statement) {
   /** @type {Schemas["TicketEvidence"][]} Includes the statements of deleted stalls that had no sale. */
   const keptStatements = await fetchJson("GET", "/v1/ticket-evidence?closing_only=true").catch(() => []);
   const statements = [Promise.resolve(statement)];
-  const controls = [...new Set([...previousIds, ...knownIds])].flatMap((groupId) => {
+  const ids = [...new Set([...previousIds, ...knownIds])];
+  const controls = ids.flatMap((groupId) => {
     const status = groups.find((each) => each.group_id === groupId && !each.is_customer);
     const keptStatement = status ? undefined : keptStatements.find((each) => each.group_id === groupId);
     const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}.`;
     if (!status && !keptStatement) return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
     const save = async () =>
       saveStatement(groupId, keptStatement ?? (await fetchJson("GET", `/v1/groups/${groupId}/statement`)));
-    const button = createButton("Save the earlier statement", () => runAction("Statement", save), "primary");
+    const button = createButton(
+      `Save the earlier statement${ids.length > 1 ? ` ${groupId.slice(0, 8)}` : ""}`,
+      () => runAction("Statement", save),
+      "primary",
+    );
     if (!status) return [createElement("p", {}, text), button];
     const placeholder = createElement("p", { role: "status" }, "Fetching its latest sales…");
     const latestStatement = fetchLatestStatement(status);
@@ -288,17 +302,17 @@ async function createEarlierStatementControls(group, statement) {
     return [createElement("p", {}, text), placeholder];
   });
   if (statements.length === 1) return controls;
-  const total = createElement("p");
   Promise.all(statements).then(
     (views) => {
       const tills = views.flatMap(({ balances }) => balances.filter(({ account }) => account.id === 0));
       const takings = group.formatMoney(tills.reduce((sum, { balance }) => sum + balance, 0));
-      total.textContent = `Takings of the ${views.length} stalls on this device: ${takings}.`;
+      total.textContent = `Takings of the ${views.length} stalls on this device: ${takings}. The amounts below are this stall’s part.`;
+      total.hidden = false;
     },
     // The stall's own control shows the error.
     () => total.remove(),
   );
-  return [total, ...controls];
+  return controls;
 }
 
 /**

@@ -12,7 +12,10 @@ import { createCodeDisplay } from "./qr-code.js";
  * @returns {Promise<void>}
  */
 export function openTopUpDialog(group) {
-  const { group_id: groupId, key, settings } = group.status;
+  const { key, settings } = group.status;
+  // After a failover, the stall that was paid last is the one that answers.
+  const lastPaid = group.status.is_visit ? group.purchases.find(({ state }) => state === "paid") : undefined;
+  const groupId = lastPaid?.group_id ?? group.status.group_id;
   const currencyOptions = `--currency ${settings.currency} --decimal-places ${settings.decimal_places}`;
   return loadDialog("Top up", async () => [
     createElement("p", {}, "For money that every stall accepts, buy another ticket."),

@@ -1,8 +1,10 @@
 // A stall that this device pays without holding its ledger: its purchases, each under its own id.
 
-import { createButton } from "../common/dom.js";
+import { createButton, createElement } from "../common/dom.js";
+import { formatMoney } from "../common/format.js";
 import { fetchJson, sendRequest } from "../common/http.js";
 import { acknowledgeSubmissions, listAcknowledgedIds } from "./attempts.js";
+import { createNotice } from "./components.js";
 import { runAction } from "./dialog.js";
 import { showHome } from "./navigation.js";
 import { createOrderCard, createUnpaidCard } from "./purchase.js";
@@ -18,6 +20,8 @@ const REPEAT_REASONS = ["already_paid", "earlier_purchase_applied", "price_code_
 
 /** @type {WeakMap<Group, Set<string>>} The purchases that each screen has shown without a result. */
 const followedIds = new WeakMap();
+/** @type {WeakMap<Group, string>} The progress or the result of the last question to the stall from each screen. */
+const inquiryTexts = new WeakMap();
 
 /**
  * @param {Purchase} purchase
@@ -29,12 +33,29 @@ function isOpenPurchase({ state }) {
 
 /**
  * @param {string} groupId
- * @returns {Promise<Purchase[]>} The latest 100, newest first.
+ * @returns {Promise<Purchase[]>} The latest 100, and the recent ones at the other stalls of its vendor, newest first.
  */
 export async function fetchPurchases(groupId) {
   /** @type {Schemas["PurchasePage"]} */
   const { purchases } = await fetchJson("GET", `/v1/purchases?group_id=${groupId}`);
-  return purchases;
+  const vendor = purchases[0]?.vendor;
+  if (!vendor) return purchases;
+  /** @type {Schemas["PurchasePage"]} */
+  const page = await fetchJson("GET", "/v1/purchases");
+  const recent = page.purchases.filter((each) => each.vendor === vendor);
+  const isRecent = (/** @type {Purchase} */ { id, group_id: stallId }) =>
+    recent.some((each) => each.id === id && each.group_id === stallId);
+  return [...recent, ...purchases.filter((each) => !isRecent(each))];
+}
+
+/**
+ * @param {Purchase} purchase One with `duplicate_of`.
+ * @returns {HTMLElement}
+ */
+export function createDoubleChargeNotice(purchase) {
+  const order = `Order ${purchase.order_number} for ${formatMoney(purchase.amount, purchase)}`;
+  const text = `${order} repeats a payment that another till of “${purchase.stall_name}” took too. Ask the staff for a refund.`;
+  return createNotice({ tone: "rejected", icon: "warning", title: "You were charged twice", text });
 }
 
 /**
@@ -81,12 +102,13 @@ export async function findPaidPrice({ group_id: groupId, price_reference: refere
 export async function findEarlierPurchase({ group_id: groupId, stall }, amount) {
   const isCandidate = (/** @type {Purchase} */ each) =>
     each.group_id === groupId
-      ? isOpenPurchase(each) || each.state === "paid"
+      ? (isOpenPurchase(each) && !each.is_left) || each.state === "paid"
       : Boolean(stall?.vendor) && each.vendor === stall?.vendor && each.state === "paid";
   const purchase = await findPurchase((each) => each.amount === amount && isCandidate(each));
   if (!purchase || listAcknowledgedIds().includes(purchase.id)) return undefined;
   const request = { purchase: { payee: "", amount, reference: purchase.reference } };
-  if (isOpenPurchase(purchase)) return { submission: { id: purchase.id, request, state: "pending" } };
+  if (isOpenPurchase(purchase))
+    return { submission: { id: purchase.id, request, state: "pending" }, isSigned: purchase.state === "unanswered" };
   const isAtOtherStall = purchase.group_id !== groupId;
   return { submission: { id: purchase.id, request, state: "applied" }, entry: convertToSale(purchase), isAtOtherStall };
 }
@@ -114,23 +136,40 @@ export function createVisitCards(group) {
     if (purchase.state === "paid") return createOrderCard(group, convertToSale(purchase));
     const endState = purchase.state === "withdrawn" ? "withdrawn" : "rejected";
     const state = isOpenPurchase(purchase) ? "pending" : endState;
-    return createUnpaidCard(group, state, purchase.amount, purchase.reason, purchase.state === "unanswered");
+    return createUnpaidCard(group, state, purchase.amount, purchase.reason, purchase);
   };
   const label = purchases.some(isOpenPurchase) ? "Ask the stall again" : "Check for refunds";
   return [
+    ...purchases.filter((each) => each.duplicate_of).map(createDoubleChargeNotice),
     ...shown.map(createCard),
-    shown.length > 0 && createButton(label, () => runAction(label, () => askStall(latest?.group_id ?? ""))),
+    shown.length > 0 && createButton(label, () => runAction(label, () => askStall(group, latest?.group_id ?? ""))),
+    inquiryTexts.has(group) && createElement("small", { role: "status" }, inquiryTexts.get(group)),
   ];
 }
 
 /**
+ * @param {Group} group The screen.
  * @param {string} groupId Of a visited stall.
- * @returns {Promise<void>} Rejects unless the stall tells its refunds within 3 s.
+ * @returns {Promise<void>} Rejects unless the stall tells its refunds and results within 3 s.
  */
-async function askStall(groupId) {
+async function askStall(group, groupId) {
+  const showText = (/** @type {string} */ text) => {
+    inquiryTexts.set(group, text);
+    group.dispatchEvent(new Event("change"));
+  };
+  const sumRefunds = (/** @type {Purchase[]} */ purchases) =>
+    purchases.reduce((sum, purchase) => sum + purchase.refunded_amount, 0);
+  const earlierSum = sumRefunds(group.purchases);
+  showText("Asking the stall…");
   await fetchJson("GET", `/v1/groups/${groupId}/balance?barrier=true`).catch((cause) => {
-    throw cause?.code === "not_caught_up" ? new Error("The stall did not answer. Go closer to it.", { cause }) : cause;
+    showText("");
+    const text = "The stall did not answer. Go closer to it.";
+    throw cause?.code === "not_caught_up" ? new Error(text, { cause }) : cause;
   });
+  const amount = sumRefunds(await fetchPurchases(group.status.group_id)) - earlierSum;
+  showText(
+    amount > 0 ? `The stall has refunded ${group.formatMoney(amount)}.` : "The stall has no new refund for you.",
+  );
 }
 
 /**

@@ -1,6 +1,7 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
 mod kitties;
+mod late_sales;
 mod orders;
 mod purchases;
 mod refreshes;

@@ -1,10 +1,16 @@
 //! The oracle per order: an order is charged once, or else its excess charge is reported to staff, the customer and `settle`.
 //! No report refunds anything by itself.
 
-use huddle_engine::PurchaseState;
-use huddle_node::PurchaseOptions;
+use std::time::Duration;
 
-use super::shop::{NEW_ID, STANDBY, Shop};
+use huddle_engine::{Engine, PurchaseState};
+use huddle_ledger::{Proof, verify_proof_file};
+use huddle_node::{Group, PurchaseOptions};
+use huddle_radio::RadioConfig;
+use huddle_settlement::{Terms, settle};
+use rand::RngExt;
+
+use super::shop::{FURTHER_ORDER, NEW_ID, STALL, STANDBY, Shop, TILL};
 
 const PRICE: u64 = 600;
 
@@ -12,16 +18,81 @@ const PRICE: u64 = 600;
 enum Retry {
     PrintedCode,
     PriceCode,
+    /// With the failover stall's own code, under an id that the client has chosen.
+    ChosenId,
 }
 
 impl Shop {
+    /// Starts the purchase `"first"`, and crashes the till at its sync number `sync_index`. Returns false if the purchase needs fewer.
+    fn crash_till_during_purchase(&mut self, sync_index: u32) -> bool {
+        self.make_stall_present();
+        let device = self.world.users[TILL].device;
+        self.world.scheduler.update_process(device, |process, _| process.crash_countdown = Some(sync_index));
+        self.start_purchase(&self.get_printed_code(), "first", PRICE, NEW_ID).unwrap();
+        while self.world.is_responsive(device) && self.get_purchase("first").state != PurchaseState::Paid {
+            self.world.advance_time(Duration::from_millis(1));
+        }
+        // The world restarts a crashed device by itself.
+        self.world.set_partition(&[TILL], Some(1));
+        self.advance_seconds(4);
+        self.get_purchase("first").state == PurchaseState::Unanswered
+    }
+
     fn retry_order(&mut self, id: &str, retry: Retry) -> String {
         self.leave_stall();
         let (code, options) = match retry {
             Retry::PrintedCode => (self.get_printed_code(), NEW_ID),
             Retry::PriceCode => (self.create_price_code(STANDBY, PRICE), PurchaseOptions::default()),
+            Retry::ChosenId => {
+                let code = self.world.run_on_node(STANDBY, |node| {
+                    node.find_serving_stall(&node.get_group(self.world.groups[STALL].id)?)?.create_customer_code()
+                });
+                (code.into(), PurchaseOptions::default())
+            }
         };
         self.buy(&code, id, PRICE, options)
+    }
+
+    fn bring_till_back(&mut self) {
+        self.world.set_partition(&[TILL], None);
+        self.start_till();
+        self.advance_seconds(100);
+        self.world.run_on_group(self.customer, STALL, Group::wake);
+        self.advance_seconds(20);
+    }
+
+    /// Checks that each charge beyond `order_count` is reported, and nothing else. Returns their number.
+    #[track_caller]
+    fn check_excess_charges(&self, order_count: usize, case: &str) -> usize {
+        let excess_count = self.list_sales(PRICE).len().checked_sub(order_count).expect("an order is not paid");
+        assert_eq!(self.count_duplicates_of_staff(), [excess_count; 2], "staff, {case}");
+        assert_eq!(self.count_duplicates_of_customer(), excess_count, "customer, {case}");
+        assert_eq!(self.count_duplicates_of_settlement(), excess_count, "settlement, {case}");
+        excess_count
+    }
+
+    fn count_duplicates_of_staff(&self) -> [usize; 2] {
+        [TILL, STANDBY].map(|user| self.list_flagged_sales(user).len())
+    }
+
+    fn count_duplicates_of_customer(&self) -> usize {
+        let page = self.world.run_on_node(self.customer, |node| node.list_purchases(None, u64::MAX, 100));
+        page.purchases.iter().filter(|purchase| purchase.duplicate_of.is_some()).count()
+    }
+
+    fn count_duplicates_of_settlement(&self) -> usize {
+        let mut statements = Vec::new();
+        for user in [TILL, STANDBY] {
+            for group in self.world.run_on_node(user, |node| Ok(node.list_groups())) {
+                let view = self.world.run_on_node(user, |_| group.update(Engine::export_statement));
+                match verify_proof_file(view.file.as_bytes(), None, &*self.world.verifier) {
+                    Ok(Proof::Statement(statement)) => statements.push(*statement),
+                    result => panic!("the statement does not verify: {:?}", result.err()),
+                }
+            }
+        }
+        let terms = Terms { issuer: Some(self.world.issuer.get_public_key()), ..Terms::default() };
+        settle(statements, &terms).double_charges.len()
     }
 }
 
@@ -48,6 +119,20 @@ fn request_that_the_till_never_received_lapses_after_its_retry_is_paid() {
 }
 
 #[test]
+fn member_does_not_send_its_signed_purchase_to_the_returned_till_after_it_has_paid_elsewhere() {
+    let mut shop = Shop::open(2, &[5000]);
+    let code = shop.get_ledger_code();
+    assert_eq!(shop.buy(&code, "join", 1, NEW_ID), "applied");
+    shop.world.set_partition(&[TILL], Some(1));
+    shop.start_purchase(&code, "first", PRICE, NEW_ID).unwrap();
+    shop.advance_seconds(4);
+    assert_eq!(shop.sum_ticket_values(), 5000 - 1 - PRICE, "the purchase is not signed");
+    assert_eq!(shop.retry_order("retry", Retry::PriceCode), "applied");
+    shop.world.set_partition(&[TILL], None);
+    assert_eq!(shop.wait_for_purchase(&code, "first"), "lapsed");
+}
+
+#[test]
 fn retry_after_a_leave_is_one_prompt_charge_if_the_same_till_answers() {
     let mut shop = Shop::open(1, &[5000]);
     shop.interrupt_purchase("first", PRICE, NEW_ID);
@@ -57,4 +142,102 @@ fn retry_after_a_leave_is_one_prompt_charge_if_the_same_till_answers() {
     shop.advance_seconds(10);
     assert_eq!(shop.get_purchase("retry").reason.as_deref(), Some("already_paid"));
     assert_eq!(shop.list_sales(PRICE).len(), 1);
+}
+
+/// Bug 2102.
+#[test]
+fn order_whose_till_crashes_at_any_sync_is_charged_once_or_reported() {
+    for retry in [Retry::PrintedCode, Retry::PriceCode, Retry::ChosenId] {
+        let mut excess_count = 0;
+        for sync_index in 1.. {
+            let mut shop = Shop::open(2, &[5000]);
+            if !shop.crash_till_during_purchase(sync_index) {
+                break;
+            }
+            let case = format!("{retry:?}, sync {sync_index}");
+            assert_eq!(shop.retry_order("retry", retry), "applied", "{case}");
+            // A second drink of the same price is another order.
+            assert_eq!(shop.buy_with_printed_code("second-order", PRICE), "applied", "{case}");
+            shop.bring_till_back();
+            if shop.check_excess_charges(2, &case) == 0 {
+                continue;
+            }
+            excess_count += 1;
+            // A cheat can link two sales that were both served, so only staff decide on a refund.
+            let (group_id, sale) = shop.list_flagged_sales(STANDBY).remove(0);
+            let display = |node: &huddle_node::Node| {
+                node.get_group(group_id)?.update(|engine, now| engine.record_late_sale_display(now, sale.position))
+            };
+            shop.world.run_on_node(STANDBY, display);
+            shop.world.restart_device(STANDBY);
+            shop.advance_seconds(400);
+            assert_eq!(shop.check_excess_charges(2, &case), 1);
+            shop.refund_sale(STANDBY, group_id, sale.position);
+            shop.bring_till_back();
+            assert_eq!(shop.check_excess_charges(2, &case), 0);
+            assert_eq!(shop.sum_ticket_values(), 5000 - 1 - 2 * PRICE, "{case}");
+        }
+        assert!(excess_count > 0, "no crash followed the storing of the sale");
+    }
+}
+
+/// Bug 271.
+#[test]
+fn id_that_another_device_pays_again_at_the_returned_till_is_reported() {
+    let mut shop = Shop::open(2, &[5000]);
+    let (customer, first_device) = (shop.customer, shop.world.users[shop.customer].device);
+    shop.stop_till();
+    let second_device = shop.world.add_device(customer);
+    let [first, second] = [first_device, second_device].map(|device| shop.world.devices[device].directory.clone());
+    crate::disk::copy_key(&first, &second);
+    shop.world.users[customer].device = second_device;
+    shop.world.start_device(second_device, None);
+    shop.add_ticket(5000);
+    assert_eq!(shop.buy_with_printed_code("order", PRICE), "applied");
+    shop.world.users[customer].device = first_device;
+    shop.start_till();
+    shop.advance_seconds(5);
+    assert_eq!(shop.buy(&shop.get_printed_code(), "order", PRICE, PurchaseOptions::default()), "applied");
+    shop.bring_till_back();
+    assert_eq!((shop.count_duplicates_of_staff(), shop.count_duplicates_of_settlement()), ([1, 1], 1));
+}
+
+#[test]
+fn further_order_at_the_failover_stall_is_not_reported() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.interrupt_purchase("first", PRICE, NEW_ID);
+    assert_eq!(shop.buy(&shop.get_printed_code(), "second", PRICE, FURTHER_ORDER), "applied");
+    shop.bring_till_back();
+    assert_eq!(shop.check_excess_charges(2, "further order"), 0);
+}
+
+/// The till loses contact at a random time, and the customer retries until it has a result.
+#[test]
+fn order_whose_till_leaves_the_range_at_any_time_is_charged_once_or_reported() {
+    let mut excess_count = 0;
+    for seed in 0..24 {
+        let radio = RadioConfig { loss: [0.0, 0.2][seed as usize % 2], ..RadioConfig::default() };
+        let mut shop = Shop::open_with_radio(seed, radio, 2, &[5000]);
+        shop.make_stall_present();
+        shop.start_purchase(&shop.get_printed_code(), "attempt0", PRICE, NEW_ID).unwrap();
+        let (delay, outage) = (shop.world.choose_duration(0..80), shop.world.choose_duration(3000..40_000));
+        shop.world.advance_time(delay);
+        shop.world.set_partition(&[TILL], Some(1));
+        shop.world.schedule_repair(outage, |world| world.set_partition(&[TILL], None));
+        shop.advance_seconds(3);
+        let is_paid = |shop: &Shop, count| {
+            (0..count).any(|index| shop.get_purchase(&format!("attempt{index}")).state == PurchaseState::Paid)
+        };
+        for index in 1..10 {
+            if !is_paid(&shop, index) {
+                let retry = if shop.world.rng.random_bool(0.7) { Retry::PrintedCode } else { Retry::PriceCode };
+                shop.retry_order(&format!("attempt{index}"), retry);
+            } else {
+                break;
+            }
+        }
+        shop.bring_till_back();
+        excess_count += shop.check_excess_charges(1, &format!("seed {seed}"));
+    }
+    assert!(excess_count > 0, "no till stored a sale whose result was lost");
 }

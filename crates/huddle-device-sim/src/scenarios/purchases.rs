@@ -1,7 +1,10 @@
 //! One check covers all of a customer's purchases from a vendor, whichever stall and kind of code they use.
 
+use std::pin::pin;
+use std::task::{Context, Poll, Waker};
+
 use huddle_engine::{NextAction, PageQuery, PurchaseState, Request, SubmissionState};
-use huddle_node::{Group, Node, PurchaseOptions};
+use huddle_node::{Feed, Group, Node, PurchaseOptions};
 use huddle_types::{TicketRevocation, TopUp};
 
 use super::shop::{ALL_ENTRIES, FURTHER_ORDER, NEW_ID, STALL, STANDBY, Shop, TILL};
@@ -216,7 +219,7 @@ fn refused_join_leaves_the_visit_usable() {
     assert_eq!(shop.buy(&shop.get_ledger_code(), "member", 100, NEW_ID), "ticket_used");
     shop.advance_seconds(5);
     let status = shop.world.run_on_group(shop.customer, STALL, Group::get_status);
-    assert_eq!((status.is_visit, status.fault), (true, None));
+    assert!(status.is_visit && status.is_participating());
     assert_eq!(shop.redeem_top_up(status.group_id, 2000), SubmissionState::Applied);
     shop.add_ticket(100);
     let options = PurchaseOptions { ticket: Some(shop.tickets[1].ticket.key), ..NEW_ID };
@@ -306,6 +309,122 @@ fn further_order_with_the_ledger_code_is_refused_while_a_purchase_is_pending() {
     assert_eq!(shop.start_purchase(&code, "second", 400, FURTHER_ORDER).err(), Some("purchase_pending"));
     assert_eq!(shop.wait_for_purchase(&code, "first"), "applied");
     assert_eq!(shop.buy(&code, "second", 400, FURTHER_ORDER), "applied");
+}
+
+#[test]
+fn top_up_that_an_account_was_credited_with_is_refused_at_the_visited_stall() {
+    let mut shop = Shop::open(1, &[100]);
+    let group_id = shop.world.groups[STALL].id;
+    assert_eq!(shop.buy(&shop.get_ledger_code(), "join", 100, NEW_ID), "applied");
+    assert_eq!(shop.redeem_top_up(group_id, 2000), SubmissionState::Applied);
+    shop.leave_stall();
+    shop.advance_seconds(20);
+    shop.world.run_on_node(shop.customer, |node| node.delete_group(group_id, true));
+    shop.join_with_printed_code();
+    assert_eq!(shop.redeem_top_up(group_id, 2000), SubmissionState::Failed);
+    assert_eq!(shop.world.wait_for_submission(shop.customer, STALL, "top-up").reason.as_deref(), Some("deposit_used"));
+    assert_eq!(shop.world.run_on_group(shop.customer, STALL, Group::get_balance).spendable, 0);
+}
+
+#[test]
+fn top_up_is_refused_at_a_closed_stall() {
+    let mut shop = Shop::open(1, &[100]);
+    shop.make_stall_present();
+    shop.world.submit_request(TILL, STALL, "close", Request::Dissolve {});
+    shop.advance_seconds(3);
+    assert_eq!(shop.redeem_top_up(shop.world.groups[STALL].id, 2000), SubmissionState::Failed);
+    assert_eq!(shop.world.wait_for_submission(shop.customer, STALL, "top-up").reason.as_deref(), Some("dissolved"));
+    assert_eq!(shop.world.run_on_group(shop.customer, STALL, Group::get_balance).spendable, 0);
+}
+
+#[test]
+fn pending_top_up_completes_after_a_restart_and_after_a_long_absence() {
+    for is_restarted in [false, true] {
+        let mut shop = Shop::open(1, &[]);
+        shop.join_with_printed_code();
+        shop.stop_till();
+        assert_eq!(shop.redeem_top_up(shop.world.groups[STALL].id, 2000), SubmissionState::Pending);
+        if is_restarted {
+            shop.world.restart_device(shop.customer);
+        }
+        shop.advance_seconds(100);
+        shop.start_till();
+        assert_eq!(shop.world.wait_for_submission(shop.customer, STALL, "top-up").state, SubmissionState::Applied);
+    }
+}
+
+#[test]
+fn top_up_of_the_visit_pays_with_the_printed_code_after_a_purchase_with_the_ledger_code() {
+    let mut shop = Shop::open(1, &[500]);
+    shop.join_with_printed_code();
+    assert_eq!(shop.redeem_top_up(shop.world.groups[STALL].id, 2000), SubmissionState::Applied);
+    assert_eq!(shop.buy(&shop.get_ledger_code(), "member", 100, NEW_ID), "applied");
+    assert_eq!(shop.world.run_on_group(shop.customer, STALL, Group::get_balance).spendable, 2000);
+    assert_eq!(shop.buy_with_printed_code("visitor", 1000), "applied");
+    assert_eq!(shop.sum_ticket_values(), 400);
+}
+
+#[test]
+fn subscription_to_a_visited_stall_has_the_purchases_after_a_join() {
+    let mut shop = Shop::open(1, &[100, 2000]);
+    assert_eq!(shop.buy_with_printed_code("visitor", 100), "applied");
+    let mut subscription = shop.world.run_on_group(shop.customer, STALL, |group| Ok(group.subscribe(Feed::History, 0)));
+    assert_eq!(shop.buy(&shop.get_ledger_code(), "member", 300, NEW_ID), "applied");
+    let poll_entry = || match pin!(subscription.next_entry()).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(entry) => Some(entry.unwrap()),
+        Poll::Pending => None,
+    };
+    let entries = shop.world.run_on_node(shop.customer, |_| Ok(Vec::from_iter(std::iter::from_fn(poll_entry))));
+    let sales = entries.iter().filter(|entry| entry.order_number.is_some());
+    assert_eq!(Vec::from_iter(sales.filter_map(|entry| entry.amount)), [100, 300]);
+}
+
+#[test]
+fn scan_of_a_later_code_keeps_the_pending_purchase_running() {
+    let mut shop = Shop::open(4, &[500]);
+    shop.world.set_partition(&[shop.customer], Some(1));
+    shop.start_purchase(&shop.get_printed_code(), "order", 400, NEW_ID).unwrap();
+    let later_code = shop.world.run_on_group(TILL, STALL, Group::create_customer_code);
+    assert_ne!(Some(&later_code), shop.world.groups[STALL].customer_code.as_ref());
+    shop.world.run_on_node(shop.customer, |node| node.join_code(&later_code.into(), ""));
+    shop.world.set_partition(&[shop.customer], None);
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "order"), "applied");
+}
+
+#[test]
+fn history_of_a_visit_is_neither_current_nor_exported_on_a_device_with_an_older_backup() {
+    let mut shop = Shop::open(1, &[500]);
+    let (customer, first_device) = (shop.customer, shop.world.users[shop.customer].device);
+    shop.join_with_printed_code();
+    shop.world.save_backup(customer);
+    shop.make_stall_present();
+    let device = shop.world.add_device(customer);
+    disk::restore_backup(&shop.world.devices[first_device].directory, &shop.world.devices[device].directory);
+    shop.world.users[customer].device = device;
+    shop.world.start_device(device, None);
+    assert!(!shop.world.run_on_group(customer, STALL, |group| group.read_history(ALL_ENTRIES)).is_current);
+    let result = shop.world.call_group(device, "export", STALL, |group| group.read_known_history(ALL_ENTRIES));
+    assert_eq!(result.unwrap().unwrap_err().get_code(), "log_unavailable");
+}
+
+/// Seed 105009451 of bug 1595.
+#[test]
+fn voter_whose_clock_has_just_stepped_ahead_gives_no_customer_its_deadline() {
+    for (voter, delay_ms) in (0..4).flat_map(|voter| [0, 40, 80, 160].map(|delay_ms| (voter, delay_ms))) {
+        let mut shop = Shop::open(4, &[5000]);
+        let (code, busy_customer) = (shop.get_printed_code(), shop.customer);
+        shop.make_stall_present();
+        shop.customer = crate::setup::add_user(&mut shop.world, None);
+        shop.add_ticket(5000);
+        let new_customer = std::mem::replace(&mut shop.customer, busy_customer);
+        shop.start_purchase(&code, "busy", 1, NEW_ID).unwrap();
+        shop.world.advance_time(std::time::Duration::from_millis(delay_ms));
+        shop.set_clock_offset(voter, 17_000_000);
+        shop.customer = new_customer;
+        shop.start_purchase(&code, "order", 100, NEW_ID).unwrap();
+        shop.advance_seconds(80);
+        assert_ne!(shop.get_purchase("order").state, PurchaseState::Unanswered, "voter {voter}, delay {delay_ms} ms");
+    }
 }
 
 /// Bug 2143.

@@ -162,6 +162,18 @@ impl Shop {
         sales
     }
 
+    /// Lists what `huddle stall late` shows to `user` at all its stalls.
+    pub fn list_flagged_sales(&self, user: UserId) -> Vec<(GroupId, EntryView)> {
+        self.world.run_on_node(user, |node| {
+            let mut sales = Vec::new();
+            for group in node.list_groups() {
+                let listed = group.read(|engine, _| engine.list_late_sales())?;
+                sales.extend(listed.into_iter().map(|sale| (group.get_id(), sale)));
+            }
+            Ok(sales)
+        })
+    }
+
     /// Has `user` refund the sale at `position` of `group_id`.
     pub fn refund_sale(&mut self, user: UserId, group_id: GroupId, position: u64) {
         let request = Request::Refund { position, amount: None, reference: String::new() };

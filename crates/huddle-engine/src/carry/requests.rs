@@ -75,6 +75,9 @@ impl CarrySchedule {
         if pending_count == 0 && items.is_empty() && *inputs.prerequisites == Prerequisites::default() {
             return;
         }
+        if inputs.outbox.find_withholding_end().is_some_and(|end| !context.check_timer(Some(end))) {
+            return;
+        }
         let voter_count = context.ledger.roster().voters.len();
         let backlog = Backlog {
             pending: final_nonce..final_nonce + pending_count as u64,

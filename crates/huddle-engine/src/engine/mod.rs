@@ -10,6 +10,7 @@ mod membership;
 mod ordering;
 mod queries;
 mod recovery;
+mod repeated_sales;
 mod start;
 mod submissions;
 
@@ -29,6 +30,7 @@ use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Veri
 use rand::rngs::ChaCha20Rng;
 
 pub use self::hook::{Hook, HookContext};
+pub use self::repeated_sales::{OrderSale, RepeatedSale, SaleScan};
 use crate::arrivals::Arrivals;
 use crate::beacons::Beacons;
 use crate::block_list_sync::BlockListSync;
@@ -43,7 +45,7 @@ use crate::event_intake::EventIntake;
 use crate::evidence::Evidence;
 use crate::freshness::{Freshness, Pause, PauseDetector};
 use crate::handover::Handover;
-use crate::late_sales::LateSales;
+use crate::late_sales::{LateSales, Role};
 use crate::log_replication::LogReplication;
 use crate::membership::Membership;
 use crate::message::Message;
@@ -435,7 +437,9 @@ impl Engine {
             }
             self.till.finish_commit();
         }
-        if self.late_sales.finish_commit(self.report.head.length) {
+        if self.late_sales.has_staged_sales()
+            && self.late_sales.finish_commit(self.now, Role::new(self.node()), &mut self.store, self.report.head.length)
+        {
             self.schedule_sync();
         }
         if self.is_current() && !was_current {

@@ -17,7 +17,7 @@ use super::Engine;
 use crate::carry::requests::get_carrier_delay;
 use crate::clock::WallClock;
 use crate::freshness::check_event_ordered;
-use crate::late_sales::{LateSales, Role, State};
+use crate::late_sales::{Role, State};
 use crate::membership::requests::drop_superseded_request;
 use crate::message::ClockReply;
 use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
@@ -168,7 +168,7 @@ impl Engine {
 
     /// Prepares for a purchase at another stall of this vendor, and refuses it if this stall has a pending one. No order
     /// spans both, and this stall may never answer, so only the customer can decide to pay again: by leaving it. A
-    /// purchase that is not signed by then never is.
+    /// purchase that is not signed by then never is, and a signed one is sent only once it has lapsed.
     pub fn supersede_purchases(&mut self, now: Instant) -> Result<()> {
         if self.is_archive() {
             return Ok(());
@@ -180,8 +180,14 @@ impl Engine {
             return Err(Error::PurchasePending(*self.ledger.group()));
         }
         let indices = self.outbox.list_unsigned_purchases();
-        indices.iter().for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
-        if indices.is_empty() || self.fault.is_some() {
+        let signed_indices = Vec::from_iter(self.outbox.iter_signed_purchases());
+        indices
+            .iter()
+            .chain(&signed_indices)
+            .for_each(|&index| self.outbox.refuse_request(index, Rejection::Superseded));
+        if indices.is_empty() && !(self.outbox.has_signed_purchase() && self.outbox.has_changes())
+            || self.fault.is_some()
+        {
             return Ok(());
         }
         self.begin_call(now);
@@ -218,7 +224,7 @@ impl Engine {
     pub fn create_price(&mut self, amount: Amount) -> Result<Price> {
         check_amount(amount)?;
         let price = Price::new(amount, self.rng.random(), self.ledger.log().length());
-        LateSales::record_own_price(&mut self.store, &price);
+        self.late_sales.record_own_price(&mut self.store, self.now, &price);
         self.commits.schedule_sync(self.now);
         self.has_input = true;
         Ok(price)
@@ -231,7 +237,7 @@ impl Engine {
         self.get_late_sale(position)?;
         self.check_not_halted()?;
         let now_ms = self.node().get_wall_time_ms();
-        self.late_sales.record_display(&mut self.store, position, now_ms);
+        self.late_sales.record_display(&mut self.store, position, self.now, now_ms);
         self.sync_for_client(|_| ())?;
         self.get_late_sale(position)
     }
@@ -533,6 +539,8 @@ impl Engine {
         if self.ledger.is_dissolved() || self.local.is_leaving {
             return self.late_sales.cancel_refunds(&mut self.store);
         }
+        let now_ms = self.node().get_wall_time_ms();
+        self.late_sales.update_refund_times(&mut self.store, self.now, now_ms);
         if let Some((position, barrier)) = self.late_sales.get_awaited_refund() {
             let result = self.has_passed_barrier(barrier);
             if !matches!(result, Ok(false)) {
@@ -542,7 +550,7 @@ impl Engine {
                 self.submit_late_refund(position);
             }
         } else if self.is_current()
-            && let Some(position) = self.late_sales.poll_refund(self.now, self.node().get_wall_time_ms())
+            && let Some(position) = self.late_sales.poll_refund(self.now)
         {
             let barrier = self.request_barrier(self.now);
             self.late_sales.set_awaited_refund(Some((position, barrier)));
@@ -550,8 +558,12 @@ impl Engine {
     }
 
     /// Refunds the displayed late sales without further delay, because this device is about to dissolve or leave the stall.
-    /// It fails if one has no refund yet, which is the case until the device is current.
+    /// It fails if one has no refund yet, which is the case until the device is current or has displayed it.
     pub(super) fn refund_displayed_sales(&mut self) -> Result<()> {
+        let is_undisplayed = |sale: &EntryView| self.late_sales.get_state(sale.position) == Some(State::Undisplayed);
+        if let Some(sale) = self.list_late_sales()?.into_iter().find(is_undisplayed) {
+            return Err(Error::LateSaleUndisplayed { position: sale.position });
+        }
         self.late_sales.list_displayed_positions().into_iter().for_each(|position| self.submit_late_refund(position));
         let mut positions = self.late_sales.list_displayed_positions().into_iter();
         let is_complete = self.signer.is_restored || positions.all(|position| self.outbox.has_refund_of(position));

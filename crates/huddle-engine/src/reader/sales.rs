@@ -74,7 +74,10 @@ impl GroupReader<'_> {
 
     pub fn build_late_sale_view(&self, position: Position) -> Option<LateSaleView> {
         let state = self.late_sales.get_state(position)?;
+        let other_attempt = self.late_sales.get_repeated_sales().get(&position).map(|sale| sale.other_attempt);
         Some(LateSaleView {
+            is_duplicate: state == State::Manual && !self.late_sales.is_late(position),
+            other_attempt,
             is_accepted: state == State::Accepted,
             is_refund_automatic: matches!(state, State::Undisplayed | State::RefundAt(_)),
             refund_at_ms: if let State::RefundAt(time_ms) = state { Some(time_ms) } else { None },

@@ -280,7 +280,10 @@ impl Till {
             round,
             voter_index,
             voter_count: voter_count.try_into().ok()?,
-            is_quorum_present: context.is_quorum_present,
+            // A customer takes its deadline from this clock alone, and the others cannot witness one that leads theirs.
+            is_quorum_present: context.is_quorum_present
+                && (voter_count == 1
+                    || context.clock_s? <= context.ledger.get_block_clock_s().saturating_add(CLOCK_TOLERANCE_S)),
             service,
             clock_s: context.clock_s?,
             expected_wait_ms: expected_wait.min(MAX_EXPECTED_WAIT).as_millis() as u16,

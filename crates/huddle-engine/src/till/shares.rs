@@ -5,10 +5,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_customer::frame::{Echo, MAX_SHARE_INTERVAL, Nonce, Subject};
 use huddle_ledger::Ledger;
 use huddle_types::{
-    Destination, IndexHead, IndexMark, Instant, ResultShare, ResultSubject, SaleTerms, SealedResult, VoterKeys,
+    Destination, IndexHead, IndexMark, Instant, PaymentSource, ResultShare, ResultSubject, SaleTerms, SealedResult,
+    SourceStatus, VoterKeys,
 };
 
 use super::Context;
@@ -45,6 +47,16 @@ pub(super) struct ShareQueue {
     next_share_at: Instant,
 }
 
+fn read_source_status(ledger: &Ledger, source: &PaymentSource) -> SourceStatus {
+    if let PaymentSource::TopUp { payee, series } = source
+        && let Some(account) = ledger.find_account_id(payee).and_then(|id| ledger.get_account(id))
+        && account.get_series_total(*series) > 0
+    {
+        return SourceStatus { net_drawn: CREDITED_NET_DRAWN, next_offset: 0 };
+    }
+    ledger.sales().get_source_status(&source.compute_fingerprint(ledger.group()))
+}
+
 impl ShareQueue {
     pub fn request_answer(&mut self, question: Question, terms: Option<SaleTerms>, customer: Destination) {
         if self.questions.len() < MAX_QUESTION_COUNT {
@@ -66,10 +78,7 @@ impl ShareQueue {
                 ),
                 Subject::Purchase(id) => bind_answer(id, sales.find_purchase(&id)),
                 Subject::Account(key) => bind_answer(key, ledger.may_lack_purchases(&key)),
-                Subject::Source(query) => bind_answer(
-                    query.signature,
-                    sales.get_source_status(&query.source.compute_fingerprint(ledger.group())),
-                ),
+                Subject::Source(query) => bind_answer(query.signature, read_source_status(ledger, &query.source)),
             })
         };
         let results =

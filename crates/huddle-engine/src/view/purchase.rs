@@ -58,6 +58,10 @@ pub struct PurchaseView {
     pub refunded_amount: u64,
     /// Stable code of the reason why it is not paid or withdrawn.
     pub reason: Option<String>,
+    /// Once it is signed, the key by which the stall's sales name the customer.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub customer_key: Option<PublicKey>,
     /// Whether the customer has left the stall while it was unanswered. The device then only asks for its result.
     #[serde(default)]
     pub is_left: bool,
@@ -90,6 +94,9 @@ pub struct CustomerBalance {
     pub spendable: u64,
     /// The sum of the unanswered purchases, each of which is paid or returns.
     pub held: u64,
+    /// What is left of the top-ups at open stalls. Each pays only at its vendor.
+    #[serde(default)]
+    pub top_ups: u64,
 }
 
 /// The one thing that a customer's screen should ask for.

@@ -58,7 +58,7 @@ pub struct PriceCodeView {
 }
 
 /// A sale that this staff device is not known to have shown before its deadline. The customer may have left or paid in another
-/// way, so do not serve it unless it is accepted.
+/// way, so do not serve it unless it is accepted. Or a second charge of one order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
@@ -75,6 +75,27 @@ pub struct LateSaleView {
     /// have seen and served it.
     #[serde(default)]
     pub is_interrupted: bool,
+    /// Whether it arrived in time, and is listed only because `other_attempt` is paid too. Refund it if the order was served
+    /// once, and otherwise accept it.
+    #[serde(default)]
+    pub is_duplicate: bool,
+    /// The sale at another stall of the vendor that the customer's device has signed as the same order.
+    #[serde(default)]
+    pub other_attempt: Option<OtherAttempt>,
+}
+
+/// Another sale of one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
+pub struct OtherAttempt {
+    /// Its stall.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub group_id: GroupId,
+    /// Its position in the log of that stall.
+    pub position: u64,
+    /// Whether staff have refunded it, wholly or in part.
+    pub is_refunded: bool,
 }
 
 /// What to show before the user accepts an invite or pays a stall.

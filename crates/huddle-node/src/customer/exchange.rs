@@ -9,7 +9,7 @@ use huddle_types::{
     GroupId, Instant, PaymentSource, Position, PurchaseId, Rejection, SaleId, SaleResult, SourceStatus,
 };
 
-use super::records::{Progress, PurchaseRecord};
+use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitState};
 use super::steps::{Step, compute_purchase_id};
 use super::tables::StallPurchases;
 use crate::context::Context;
@@ -145,6 +145,14 @@ impl Exchange {
     fn sign_source_queries(&mut self, context: &Context, now: Instant) {
         let Some(mut refresh) = self.refresh.take_if(|refresh| !refresh.unsigned_sources.is_empty()) else { return };
         let tickets = context.tickets.list_tickets();
+        let is_new = |source: &PaymentSource| {
+            let tables = context.store.lock_tables();
+            tables
+                .customer
+                .get_purchases(self.group_id)
+                .find_top_up_by_source(source)
+                .is_some_and(TopUpRecord::is_pending)
+        };
         for source in refresh.unsigned_sources.drain(..) {
             let key = match source {
                 PaymentSource::Ticket(key) => tickets
@@ -154,6 +162,7 @@ impl Exchange {
                 PaymentSource::TopUp { .. } => Some(context.secret_key.clone()),
             };
             match key {
+                Some(key) if is_new(&source) => self.visit.query_new_source(now, source, &key),
                 Some(key) => self.visit.query_source(now, source, &key),
                 // A restore has removed the ticket's secret. A sum of 0 makes the search ask for each of its sales.
                 None => {
@@ -264,7 +273,7 @@ impl Exchange {
         if self.outputs.is_empty() {
             return Ok(false);
         }
-        self.commit_step(context, |step| step.store_outputs(&self.outputs, &self.ids))?;
+        self.commit_step(context, |step| step.store_outputs(&self.outputs, &self.ids, self.visit.is_dissolved()))?;
         let find_answer = |output: &Output| {
             let Output::PurchaseStatus { id, result } = output else { return None };
             Some((self.refresh.as_ref()?.purchases.get(id)?.clone(), *result))
@@ -398,7 +407,7 @@ impl Exchange {
         Ok(!rows.is_empty())
     }
 
-    /// Withholds each request that has timed out or that the customer has left. Returns whether one is not left.
+    /// Withholds each request that has timed out or that the customer has left. Returns whether the customer awaits a result.
     fn withhold_requests(&mut self, context: &Context, now: Instant) -> bool {
         let (tables, now_ms, mut is_awaited) = (context.store.lock_tables(), context.read_wall_clock(), false);
         let purchases = tables.customer.get_purchases(self.group_id);
@@ -408,7 +417,7 @@ impl Exchange {
             self.visit.set_withheld(sale_id, has_lapsed || !tables.customer.is_payment_intended(self.group_id, record));
             is_awaited |= !record.is_left;
         }
-        is_awaited
+        is_awaited || tables.customer.visits[&self.group_id].state == VisitState::Open && purchases.has_pending_top_up()
     }
 
     fn send_datagrams(&mut self, context: &Context, now: Instant) {

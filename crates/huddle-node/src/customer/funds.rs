@@ -71,6 +71,10 @@ impl<'a> Funds<'a> {
         for record in purchases.top_ups.values() {
             let Some(foreign) = record.foreign_use else { continue };
             let (source, grant) = record.top_up.to_source();
+            // An archived account's credit shows only in such a rejection.
+            if purchases.refused_sources.get(&[source].into()) == Some(&Rejection::DepositUsed) {
+                continue;
+            }
             let used = purchases.get_source_use(&source);
             let amount = grant.value.saturating_sub(foreign.net_drawn).saturating_sub(used.held + used.paid);
             remainders.push(Remainder { source, grant, start: used.signed_end.max(foreign.next_offset), amount });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_customer::TrustedRoster;
+use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_engine::{Expiry, Request, SubmissionId};
 use huddle_types::{
     Amount, GroupId, Instant, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult,
@@ -217,10 +218,22 @@ impl PurchaseRecord {
 pub(crate) struct TopUpRecord {
     pub id: SubmissionId,
     pub top_up: TopUp,
-    /// Whether the stall has answered a device of the key about it.
+    /// Whether the stall, while it was open, has told a device of the key that it accepts it.
     pub is_confirmed: bool,
     /// What other devices of the key have drawn. Nothing is drawn until the stall has told that.
     pub foreign_use: Option<ForeignUse>,
+}
+
+impl TopUpRecord {
+    /// Returns why the stall's first answer has refused it.
+    pub fn get_refusal(&self) -> Option<Rejection> {
+        let used = self.foreign_use.filter(|_| !self.is_confirmed)?;
+        Some(if used.net_drawn == CREDITED_NET_DRAWN { Rejection::DepositUsed } else { Rejection::Dissolved })
+    }
+
+    pub fn is_pending(&self) -> bool {
+        !self.is_confirmed && self.foreign_use.is_none()
+    }
 }
 
 /// The draws on a top-up that this device has not made.

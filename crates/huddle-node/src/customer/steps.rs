@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
@@ -47,8 +48,11 @@ pub(crate) fn find_source_key(
 }
 
 /// Returns the row that stores `foreign_use` in `record`, unless that changes nothing.
-fn build_top_up_row(record: &TopUpRecord, foreign_use: ForeignUse) -> Option<Row> {
-    let updated = TopUpRecord { foreign_use: Some(foreign_use), is_confirmed: true, ..record.clone() };
+fn build_top_up_row(record: &TopUpRecord, foreign_use: ForeignUse, is_dissolved: bool) -> Option<Row> {
+    // A draw shows that another device of the key has redeemed it in time.
+    let is_accepted = foreign_use.net_drawn != CREDITED_NET_DRAWN && (!is_dissolved || foreign_use.next_offset > 0);
+    let is_confirmed = record.is_confirmed || record.is_pending() && is_accepted;
+    let updated = TopUpRecord { foreign_use: Some(foreign_use), is_confirmed, ..record.clone() };
     (updated != *record).then(|| Row::TopUp(Box::new(updated)))
 }
 
@@ -58,7 +62,12 @@ impl Step<'_> {
     }
 
     /// Stores `outputs`, and gives back the value that they return. `ids` names the purchase of each request.
-    pub fn store_outputs(self, outputs: &[Output], ids: &BTreeMap<SaleId, SubmissionId>) -> Vec<Row> {
+    pub fn store_outputs(
+        self,
+        outputs: &[Output],
+        ids: &BTreeMap<SaleId, SubmissionId>,
+        is_dissolved: bool,
+    ) -> Vec<Row> {
         let purchases = self.tables.customer.get_purchases(self.group_id);
         let (mut rows, mut answered, mut returns) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for output in outputs {
@@ -98,7 +107,7 @@ impl Step<'_> {
                     // This is a lower bound: `status` may lack requests of this device, or hold refunds that it has not seen.
                     let net_drawn = status.net_drawn.saturating_sub(used.paid + used.held).max(known.net_drawn);
                     let foreign_use = ForeignUse { next_offset: status.next_offset.max(known.next_offset), net_drawn };
-                    rows.extend(build_top_up_row(record, foreign_use));
+                    rows.extend(build_top_up_row(record, foreign_use, is_dissolved));
                 }
                 _ => {}
             }
@@ -151,7 +160,7 @@ impl Step<'_> {
             let (record, used) = (purchases.find_top_up_by_source(source)?, purchases.get_source_use(source));
             let known = record.foreign_use.filter(|_| used.held == 0 && used.signed_end <= status.next_offset)?;
             let net_drawn = status.net_drawn.saturating_sub(used.paid).min(known.net_drawn);
-            build_top_up_row(record, ForeignUse { net_drawn, ..known })
+            build_top_up_row(record, ForeignUse { net_drawn, ..known }, false)
         };
         statuses.iter().filter_map(build_row).collect()
     }

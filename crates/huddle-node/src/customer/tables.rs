@@ -24,9 +24,6 @@ pub(crate) struct SourceUse {
 
 pub(crate) type RefusedSources = BTreeMap<BTreeSet<PaymentSource>, Rejection>;
 
-/// How many purchases of equal sequence a cursor tells apart. Only the merge of two devices gives such purchases.
-const CURSORS_PER_SEQUENCE: u64 = 256;
-
 /// The purchases and top-ups at one stall.
 #[derive(Default)]
 pub(crate) struct StallPurchases {
@@ -77,6 +74,10 @@ impl StallPurchases {
 
     pub fn iter_unanswered(&self) -> impl Iterator<Item = &PurchaseRecord> {
         self.iter_open().filter(|record| record.is_unanswered())
+    }
+
+    pub fn has_pending_top_up(&self) -> bool {
+        self.top_ups.values().any(TopUpRecord::is_pending)
     }
 
     pub fn count_open(&self) -> usize {
@@ -170,6 +171,12 @@ impl CustomerTables {
         keys.into_iter().flatten().map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]))
     }
 
+    /// Iterates over the stalls at which a purchase or a top-up has no result.
+    pub fn iter_pending_stalls(&self) -> impl Iterator<Item = GroupId> {
+        let stalls = self.stalls.iter().filter(|(_, stall)| stall.count_open() > 0 || stall.has_pending_top_up());
+        stalls.map(|(&group_id, _)| group_id).filter(|group_id| self.visits.contains_key(group_id))
+    }
+
     /// Starts the timeouts of the stored purchases. The wall clock reads `now_ms` at `now`.
     pub fn start_timeouts(&mut self, now: Instant, now_ms: TimestampMs) {
         for record in self.stalls.values_mut().flat_map(|stall| stall.by_id.values_mut()).filter(|each| each.is_open())
@@ -199,15 +206,11 @@ impl CustomerTables {
             .unwrap_or((group_id, record))
     }
 
-    /// Iterates over the purchases whose cursor is below `end`, newest first, each with that cursor.
-    pub fn iter_latest_purchases(&self, end: u64) -> impl Iterator<Item = (u64, GroupId, &PurchaseRecord)> {
+    /// Iterates over the purchases whose sequence is at most `max_sequence`, newest first.
+    pub fn iter_latest_purchases(&self, max_sequence: u64) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> {
         let lowest_id = "-".parse().expect("it is a valid id");
-        let keys = self.by_sequence.range(..(end / CURSORS_PER_SEQUENCE + 1, GroupId([0; 32]), lowest_id)).rev();
-        let assign_cursor = |cursor: &mut u64, (sequence, group_id, id): &(u64, GroupId, SubmissionId)| {
-            *cursor = (*cursor).min((sequence + 1) * CURSORS_PER_SEQUENCE).saturating_sub(1);
-            Some((*cursor, *group_id, &self.stalls[group_id].by_id[id]))
-        };
-        keys.scan(u64::MAX, assign_cursor).filter(move |&(cursor, ..)| cursor < end)
+        let keys = self.by_sequence.range(..(max_sequence.saturating_add(1), GroupId([0; 32]), lowest_id)).rev();
+        keys.map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]))
     }
 
     /// Iterates over the stalls at which the purchase `id` is or may be paid.

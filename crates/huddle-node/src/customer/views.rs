@@ -8,7 +8,9 @@ use huddle_engine::{
     PurchaseState, PurchaseView, Request, StallView, Status, SubmissionId, SubmissionState, SubmissionView,
     TicketStore, WaitReason, format_order_number,
 };
-use huddle_types::{Amount, Genesis, GroupId, Hash, PaymentSource, Position, SaleReceipt, SaleResult, SecretKey};
+use huddle_types::{
+    Amount, Genesis, GroupId, Hash, PaymentSource, Position, Rejection, SaleReceipt, SaleResult, SecretKey,
+};
 
 use super::funds::Funds;
 use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord, VisitState};
@@ -32,6 +34,9 @@ pub(crate) struct VisitReader<'a> {
     pub(super) may_lack_purchases: bool,
 }
 
+/// A cursor holds a sequence, and above these bits how many purchases of that sequence are yet to be listed. Two devices of one
+/// key assign the same sequences.
+const CURSOR_SEQUENCE_BITS: u32 = 40;
 const NEVER_ORDERED_MESSAGE: &str = "the stall was closed first; nothing was paid";
 
 /// Returns why `record` is not paid.
@@ -74,9 +79,15 @@ fn build_pending_view(id: &SubmissionId, request: Request) -> SubmissionView {
 
 fn build_top_up_view(record: &TopUpRecord) -> SubmissionView {
     let view = build_pending_view(&record.id, Request::TopUp { top_up: record.top_up.clone() });
-    match record.is_confirmed {
-        true => SubmissionView { state: SubmissionState::Applied, ..view },
-        false => SubmissionView { waiting_for: Some(WaitReason::GroupResponse), ..view },
+    match record.get_refusal() {
+        Some(reason) => SubmissionView {
+            state: SubmissionState::Failed,
+            reason: Some(reason.get_code().to_owned()),
+            failure_message: Some(reason.to_string()),
+            ..view
+        },
+        None if record.is_confirmed => SubmissionView { state: SubmissionState::Applied, ..view },
+        None => SubmissionView { waiting_for: Some(WaitReason::GroupResponse), ..view },
     }
 }
 
@@ -163,12 +174,14 @@ impl VisitReader<'_> {
         let top_up_uses =
             self.purchases.source_uses.iter().filter(|(source, _)| matches!(source, PaymentSource::TopUp { .. }));
         let held: Amount = top_up_uses.map(|(_, used)| used.held).sum();
+        let is_refused_as_closed =
+            self.purchases.top_ups.values().any(|each| each.get_refusal() == Some(Rejection::Dissolved));
         let is_unanswered = self.purchases.iter_unanswered().next().is_some();
         let is_refund_possible = self.purchases.has_refundable_value() || !self.purchases.top_ups.is_empty();
         Balance {
             final_balance: (remaining + held) as i64,
             pending_outgoing: self.purchases.iter_open().map(|record| record.order.amount).sum(),
-            spendable: if self.visit.state == VisitState::Dissolved { 0 } else { remaining },
+            spendable: if self.visit.state == VisitState::Dissolved || is_refused_as_closed { 0 } else { remaining },
             is_current: !is_unanswered && (self.is_refreshed || !is_refund_possible),
             is_refreshing: self.is_refreshing || self.is_refreshed && is_unanswered,
         }
@@ -248,13 +261,13 @@ impl VisitReader<'_> {
                 .into_iter()
                 .map(|(&position, id)| self.build_entry(position, &self.purchases.by_id[id]))
                 .collect(),
-            is_current: self.get_balance().is_current,
+            is_current: self.get_balance().is_current && !self.may_lack_purchases,
         })
     }
 
     /// Like [`Self::read_history`], but fails if another device of the key may have made a purchase here. No stall lists
     /// a customer's purchases, so a retry cannot succeed.
-    pub fn read_submitted_entries(&self, query: PageQuery) -> Result<EntryPage> {
+    pub fn read_whole_history(&self, query: PageQuery) -> Result<EntryPage> {
         if self.may_lack_purchases {
             Err(crate::Error::PurchasesOfOtherDevice)
         } else {
@@ -335,6 +348,7 @@ fn build_purchase_view(
         order_number: get_order_number(record),
         refunded_amount: record.get_refunded_amount().unwrap_or(0),
         reason: get_reason(record),
+        customer_key: record.get_request().and_then(|request| Some(*request.terms.draws.first()?.source.get_key())),
         is_left: record.is_left,
         duplicate_of: tables.find_original(group_id, record).map(|original| original.id.clone()),
     }
@@ -350,17 +364,24 @@ pub(crate) fn list_purchases(
     PageQuery { cursor, limit, is_descending: true }.check_limit()?;
     let tables = context.store.lock_tables();
     let mut page = PurchasePage { purchases: Vec::new(), next_cursor: cursor };
-    for (record_cursor, stall_id, record) in tables.customer.iter_latest_purchases(cursor) {
+    let (max_sequence, unlisted_count) = (cursor & ((1 << CURSOR_SEQUENCE_BITS) - 1), cursor >> CURSOR_SEQUENCE_BITS);
+    let resolve_purchase = |(stall_id, record): (GroupId, &'_ PurchaseRecord)| {
         // A purchase that has moved is listed at both stalls, and once in the list of all.
         let is_selected = group_id.map_or(!matches!(record.progress, Progress::Moved(_)), |id| id == stall_id);
-        let (stall_id, record) = tables.customer.resolve_purchase(stall_id, record);
-        let visit = tables.customer.visits.get(&stall_id);
-        let Some(visit) = visit.filter(|_| is_selected) else { continue };
-        page.purchases.push(build_purchase_view(&tables.customer, stall_id, visit, record));
-        page.next_cursor = record_cursor;
-        if page.purchases.len() == limit {
-            break;
+        let (stall_id, resolved) = tables.customer.resolve_purchase(stall_id, record);
+        let visit = tables.customer.visits.get(&stall_id).filter(|_| is_selected)?;
+        Some((record.sequence, build_purchase_view(&tables.customer, stall_id, visit, resolved)))
+    };
+    let mut purchases = tables.customer.iter_latest_purchases(max_sequence).filter_map(resolve_purchase).peekable();
+    while page.purchases.len() < limit
+        && let Some(&(sequence, _)) = purchases.peek()
+    {
+        let mut views = Vec::from_iter(std::iter::from_fn(|| Some(purchases.next_if(|each| each.0 == sequence)?.1)));
+        if sequence == max_sequence {
+            views.drain(..views.len().saturating_sub(unlisted_count as usize));
         }
+        page.purchases.extend(views.drain(..views.len().min(limit - page.purchases.len())));
+        page.next_cursor = sequence | (views.len() as u64) << CURSOR_SEQUENCE_BITS;
     }
     Ok(page)
 }
@@ -379,14 +400,22 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
         }));
     }
     open_purchases.sort_by_key(|(sequence, ..)| *sequence);
-    let mut sums = BTreeMap::<_, (Amount, Amount)>::new();
+    let mut sums = BTreeMap::<_, (Amount, Amount, Amount)>::new();
     for held in &tickets {
         let currency = &held.bearer.ticket.currency;
-        let (spendable, _) = sums.entry((currency.code().to_owned(), currency.minor_digits())).or_default();
+        let (spendable, ..) = sums.entry((currency.code().to_owned(), currency.minor_digits())).or_default();
         *spendable = spendable.saturating_add(if held.is_unconfirmed { 0 } else { held.get_remaining_value() });
     }
     for (.., view) in open_purchases.iter().filter(|(.., view)| view.state == PurchaseState::Unanswered) {
         sums.entry((view.currency.clone(), view.decimal_places)).or_default().1 += view.amount;
+    }
+    for (&group_id, visit) in tables.customer.visits.iter().filter(|(_, visit)| visit.state != VisitState::Dissolved) {
+        let (top_ups, genesis) = (&tables.customer.get_purchases(group_id).top_ups, &visit.code.genesis);
+        if !top_ups.is_empty() && top_ups.values().all(|record| record.get_refusal() != Some(Rejection::Dissolved)) {
+            let (.., sum) =
+                sums.entry((genesis.currency.code().to_owned(), genesis.currency.minor_digits())).or_default();
+            *sum = sum.saturating_add(Funds::new(genesis, &tables.customer, &[]).sum_top_ups());
+        }
     }
     let purchase = open_purchases
         .into_iter()
@@ -394,7 +423,7 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
         .map(|(.., view)| view);
     let next_action = if purchase.is_some() {
         NextAction::StayNearStall
-    } else if sums.values().any(|&(spendable, _)| spendable > 0) {
+    } else if sums.values().any(|&(spendable, _, top_ups)| spendable > 0 || top_ups > 0) {
         NextAction::ScanStall
     } else if tickets.iter().any(|held| held.is_unconfirmed && held.get_remaining_value() > 0) {
         NextAction::ConfirmUpgrade
@@ -403,7 +432,12 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
     } else {
         NextAction::AddTicket
     };
-    let build_balance =
-        |((currency, decimal_places), (spendable, held))| CustomerBalance { currency, decimal_places, spendable, held };
+    let build_balance = |((currency, decimal_places), (spendable, held, top_ups))| CustomerBalance {
+        currency,
+        decimal_places,
+        spendable,
+        held,
+        top_ups,
+    };
     Ok(CustomerSummary { balances: sums.into_iter().map(build_balance).collect(), next_action, purchase })
 }

@@ -54,6 +54,13 @@ impl Group {
             true => self.read_visit(|visit| Ok(visit.get_status())),
             false => self.read(|engine, now| Ok(engine.get_status(now))),
         };
+        // The visit goes on after a refused join, which its client must still learn of.
+        let status = status.map(|status| match status.is_visit && !self.is_visit() {
+            true => {
+                Status { fault: self.read(|engine, now| Ok(engine.get_status(now).fault)).ok().flatten(), ..status }
+            }
+            false => status,
+        });
         Ok(Status { is_offline: self.0.context.transport.is_offline(), ..status? })
     }
 
@@ -70,7 +77,7 @@ impl Group {
         Ok(Balance {
             final_balance: account.final_balance.saturating_add(visit.final_balance),
             pending_outgoing: account.pending_outgoing.saturating_add(visit.pending_outgoing),
-            spendable: if has_ended { visit.spendable } else { account.spendable },
+            spendable: if has_ended { visit.spendable } else { account.spendable.max(visit.spendable) },
             is_current: account.is_current && visit.is_current,
             is_refreshing: account.is_refreshing || visit.is_refreshing,
         })
@@ -78,7 +85,13 @@ impl Group {
 
     /// Returns what a purchase can spend before it draws on tickets.
     pub(crate) fn get_purchase_funds(&self) -> Result<u64> {
-        self.dispatch_query(|visit| Ok(visit.get_balance().spendable), |engine| Ok(engine.get_purchase_funds()))
+        let funds = self.dispatch_query(|_| Ok(0), |engine| Ok(engine.get_purchase_funds()))?;
+        Ok(funds.max(self.sum_visit_top_ups()))
+    }
+
+    /// Returns what is left of the top-ups that the device has redeemed without an account.
+    pub(crate) fn sum_visit_top_ups(&self) -> u64 {
+        self.read_visit(|visit| Ok(visit.get_balance().spendable)).unwrap_or(0)
     }
 
     /// Lists the accounts that are not archived. A customer of a visited stall knows only the till, and not its balance.

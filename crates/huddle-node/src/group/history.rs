@@ -25,6 +25,12 @@ fn merge_pages(query: PageQuery, stored: EntryPage, mut visited: EntryPage) -> E
 }
 
 impl Group {
+    /// Returns the stored group of this visited stall, if the device has joined it since.
+    pub(crate) fn find_joined_stall(&self) -> Option<Self> {
+        let stalls = self.is_visit().then(|| self.0.context.stalls.list_running_stalls(self.0.id, None))?;
+        stalls.into_iter().find(|stall| stall.read(|_, _| Ok(())).is_ok())
+    }
+
     fn read_own_entries(
         &self,
         query: PageQuery,
@@ -45,8 +51,9 @@ impl Group {
     }
 
     /// Like [`Self::read_history`], but continues beyond an unanswered purchase, so a later read may have more before its cursor.
+    /// Fails with `log_unavailable` if another device of the key may have made a purchase without an account.
     pub fn read_known_history(&self, query: PageQuery) -> Result<EntryPage> {
-        self.read_own_entries(query, |visit| visit.read_history(query, false), |engine| engine.read_history(query))
+        self.read_own_entries(query, |visit| visit.read_whole_history(query), |engine| engine.read_history(query))
     }
 
     /// Returns a position above that of every entry which [`Self::read_known_history`] has now.
@@ -62,6 +69,6 @@ impl Group {
             let is_incomplete = engine.may_hide_submitted_entries(is_key_imported);
             if is_incomplete { Err(EngineError::LogUnavailable { position: 0 }) } else { Ok(page) }
         };
-        self.read_own_entries(query, |visit| visit.read_submitted_entries(query), read_from_engine)
+        self.read_own_entries(query, |visit| visit.read_whole_history(query), read_from_engine)
     }
 }

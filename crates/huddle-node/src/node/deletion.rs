@@ -131,16 +131,17 @@ impl Node {
     }
 
     /// Returns a group other than `group_id` in which `request` was submitted under `id`, even if its store is deleted or lost, or
-    /// a visited stall that may be paid under `id`.
+    /// for a payment, a visited stall that may be paid under `id`.
     pub fn find_deleted_submission(
         &self,
         group_id: GroupId,
         id: SubmissionId,
         request: Request,
     ) -> Result<Option<GroupId>> {
+        let is_payment = matches!(request, Request::Purchase { .. } | Request::Transfer { .. });
         let fingerprints = Engine::compute_submission_fingerprints(id.clone(), request);
         let tables = self.device.context.store.lock_tables();
-        let visited_ids = tables.customer.iter_stalls_that_may_have_paid(&id);
+        let visited_ids = tables.customer.iter_stalls_that_may_have_paid(&id).filter(|_| is_payment);
         Ok(tables.iter_submission_groups(&fingerprints).chain(visited_ids).find(|&other_id| other_id != group_id))
     }
 }

@@ -53,17 +53,20 @@ impl Node {
         let (group_id, PurchaseOptions { ticket, timeout_s, is_new_id, is_further_order }) =
             (genesis.compute_group_id(), options);
         let request = Request::Purchase { payee: genesis.founder, amount, reference, ticket, timeout_s };
-        // The stall accepts a ticket either through an account or through requests.
+        // The stall accepts a ticket or a top-up either through an account or through requests.
+        let visit = Group::from_visit(group_id, context.clone());
+        let uses_top_up = (1..=visit.sum_visit_top_ups()).contains(&amount);
         if let Ok(group) = self.get_stored_group(group_id)
             && group.find_visit_submission(&id)?.is_none()
-            && group.read(|engine, _| Ok(!engine.has_ended() || engine.has_submission(id.clone(), request.clone())?))?
+            && group.read(|engine, _| {
+                Ok(!engine.has_ended() && !uses_top_up || engine.has_submission(id.clone(), request.clone())?)
+            })?
         {
             return self.submit_member_purchase(&group, id, request, options).await;
         }
         self.check_unknown_code(code)?;
         let order =
             Order { may_be_foreign: !is_new_id, ..Order::new(request, name, genesis.founder, is_further_order)? };
-        let visit = Group::from_visit(group_id, context.clone());
         visit.submit_order(&code.stall, &id, order, is_new_id).await?;
         visit.get_submission(&id)
     }

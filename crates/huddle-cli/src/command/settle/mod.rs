@@ -185,7 +185,8 @@ impl Report {
                     vendor.name, vendor.key
                 )
             });
-        self.iter_refusals().chain(reasons).chain(top_ups).chain(vendors).chain(notices).collect()
+        let double_charges = self.settlement.double_charges.iter().map(ToString::to_string);
+        self.iter_refusals().chain(reasons).chain(top_ups).chain(vendors).chain(notices).chain(double_charges).collect()
     }
 }
 

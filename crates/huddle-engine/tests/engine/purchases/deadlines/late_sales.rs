@@ -387,19 +387,21 @@ fn sale_that_a_moved_store_has_accepted_is_not_refunded_by_the_old_device() {
 fn displayed_sale_is_refunded_before_its_seller_dissolves_or_leaves_the_stall() {
     for (is_dissolution, is_displayed) in [(true, true), (false, true), (true, false)] {
         let mut stall = Stall::create_late_sale();
-        if is_displayed {
-            stall.display_late_sales();
+        if !is_displayed {
+            let result =
+                stall.network.devices[0].engine.submit(stall.network.now, "end".parse().unwrap(), Request::Dissolve {});
+            assert_eq!(result.unwrap_err().get_code(), "late_sale_undisplayed");
         }
+        stall.display_late_sales();
         match is_dissolution {
             true => stall.submit_request(0, "end", Request::Dissolve {}),
             false => stall.network.devices[0].engine.leave(stall.network.now).unwrap(),
         }
         stall.network.run_for(Duration::from_secs(60));
         assert!(stall.network.devices[0].engine.has_ended() && !stall.get_late_lunch(0).is_refund_automatic);
-        let expected_amount = if is_displayed { LUNCH_AMOUNT } else { 0 };
         assert_eq!(
             stall.find_lunch(1).unwrap().refunded_amount,
-            Some(expected_amount),
+            Some(LUNCH_AMOUNT),
             "is_dissolution = {is_dissolution}"
         );
     }

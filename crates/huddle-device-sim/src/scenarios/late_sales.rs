@@ -1,0 +1,114 @@
+//! By true time, a sale is marked exactly if its seller shows it after its deadline, and staff then have five minutes.
+
+use std::time::Duration;
+
+use huddle_engine::{LateSaleView, Request};
+use huddle_node::PurchaseOptions;
+
+use super::shop::{NEW_ID, STALL, STANDBY, Shop, TILL};
+
+const PRICE: u64 = 900;
+
+impl Shop {
+    /// The standby shows a price code, and is out of range from before its payment until `outage_s` later.
+    fn sell_during_outage(&mut self, id: &str, outage_s: u64) {
+        let code = self.create_price_code(STANDBY, PRICE);
+        self.world.set_partition(&[STANDBY], Some(1));
+        assert_eq!(self.buy(&code, id, PRICE, PurchaseOptions { timeout_s: Some(20), ..NEW_ID }), "applied");
+        self.advance_seconds(outage_s);
+        self.world.set_partition(&[STANDBY], None);
+        self.advance_seconds(10);
+    }
+
+    fn get_late_sale(&self) -> LateSaleView {
+        self.list_flagged_sales(STANDBY)[0].1.late_sale.unwrap()
+    }
+
+    fn display_late_sale(&self) {
+        let position = self.list_flagged_sales(STANDBY)[0].1.position;
+        self.world.run_on_group(STANDBY, STALL, |group| {
+            group.update(|engine, now| engine.record_late_sale_display(now, position))
+        });
+    }
+}
+
+/// Bug 2141.
+#[test]
+fn standby_marks_exactly_the_late_sales_after_the_till_restarts_with_a_corrected_clock() {
+    // With a wrong clock of its own, the standby has only the age of its price code.
+    for (standby_offset_ms, code_age_s) in [(0, 0), (0, 100), (-500_000, 0)] {
+        let mut shop = Shop::open(2, &[5000]);
+        shop.set_clock_offset(STANDBY, standby_offset_ms);
+        shop.set_clock_offset(TILL, 75_000);
+        shop.make_stall_present();
+        let old_code = shop.create_price_code(STANDBY, 100);
+        shop.advance_seconds(3);
+        shop.stop_till();
+        shop.advance_seconds(80);
+        shop.start_till();
+        shop.advance_seconds(3);
+        let code = if code_age_s > 0 { old_code } else { shop.create_price_code(STANDBY, 100) };
+        assert_eq!(shop.buy(&code, "timely", 100, NEW_ID), "applied");
+        shop.advance_seconds(3);
+        assert_eq!(shop.list_flagged_sales(STANDBY), [], "offset {standby_offset_ms}, age {code_age_s}");
+        shop.sell_during_outage("late", 30);
+        assert!(shop.get_late_sale().is_refund_automatic);
+    }
+}
+
+/// Bug 2145.
+#[test]
+fn step_of_the_clock_neither_shortens_nor_extends_the_delay_of_a_refund() {
+    for offset_ms in [360_000, -360_000] {
+        let mut shop = Shop::open(2, &[5000]);
+        shop.sell_during_outage("late", 30);
+        shop.display_late_sale();
+        let announced_ms = shop.get_late_sale().refund_at_ms.unwrap();
+        shop.set_clock_offset(STANDBY, offset_ms);
+        shop.advance_seconds(290);
+        let corrected_ms = shop.get_late_sale().refund_at_ms.unwrap();
+        assert!(corrected_ms.abs_diff(announced_ms.saturating_add_signed(offset_ms)) < 5000);
+        shop.advance_seconds(30);
+        assert_eq!(shop.list_sales(PRICE).len(), 0, "offset {offset_ms}");
+    }
+}
+
+/// Bug 932.
+#[test]
+fn seller_neither_dissolves_nor_leaves_before_it_has_displayed_a_late_sale() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.sell_during_outage("late", 30);
+    let device = shop.world.users[STANDBY].device;
+    let dissolve = |group: &huddle_node::Group| group.submit("close".parse().unwrap(), Request::Dissolve {}).map(drop);
+    for call in [dissolve, huddle_node::Group::leave] {
+        let error = shop.world.call_group(device, "end", STALL, call).unwrap().unwrap_err();
+        assert_eq!(error.get_code(), "late_sale_undisplayed");
+    }
+    shop.display_late_sale();
+    shop.world.run_on_group(STANDBY, STALL, dissolve);
+    shop.advance_seconds(10);
+    assert_eq!(shop.list_sales(PRICE).len(), 0);
+}
+
+/// Bug 2142. The till stops while it syncs the sale, at each step of that.
+#[test]
+fn sale_whose_sync_outlasts_its_deadline_is_late() {
+    let mut late_count = 0;
+    for delay_ms in (0..120).step_by(2) {
+        let mut shop = Shop::open(1, &[5000]);
+        shop.make_stall_present();
+        shop.start_purchase(&shop.get_printed_code(), "order", PRICE, PurchaseOptions { timeout_s: Some(5), ..NEW_ID })
+            .unwrap();
+        shop.world.advance_time(Duration::from_millis(delay_ms));
+        if !shop.list_sales(PRICE).is_empty() {
+            break;
+        }
+        shop.world.pause_device(TILL);
+        shop.advance_seconds(20);
+        shop.world.resume_device(TILL);
+        shop.advance_seconds(5);
+        assert_eq!(shop.list_sales(PRICE).len(), shop.list_flagged_sales(TILL).len(), "delay {delay_ms} ms");
+        late_count += shop.list_sales(PRICE).len();
+    }
+    assert!(late_count > 0, "no pause interrupted the sync");
+}

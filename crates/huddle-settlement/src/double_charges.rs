@@ -1,0 +1,82 @@
+//! Finds the orders that two stalls of one vendor have both charged.
+//!
+//! Only the customer's device says that two sales are one order, and a cheat can say so of two that were both served. So
+//! both are paid to the vendor, and the operator is told.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use huddle_ledger::VerifiedStatement;
+use huddle_types::{Amount, Currency, GroupId, Name, OrderKey, Position, PublicKey, SaleResult};
+use serde::Serialize;
+
+/// The sales of one order, none of which is refunded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct DoubleCharge {
+    /// The vendor's name.
+    pub vendor: Name,
+    /// The unit of `amount`.
+    pub currency: Currency,
+    /// The price of each sale.
+    pub amount: Amount,
+    /// The key of the first ticket or top-up that paid.
+    pub customer: PublicKey,
+    /// The position of the sale at each stall.
+    pub sales: BTreeMap<GroupId, Position>,
+}
+
+impl fmt::Display for DoubleCharge {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sales = self.sales.iter().map(|(group, position)| format!("position {position} of stall {group:.8}"));
+        write!(
+            formatter,
+            "PAID TWICE at \"{}\": one order of {} by {}, at {}. The vendor is paid for each; ask it how many it served.",
+            self.vendor,
+            self.currency.format_money(self.amount),
+            self.customer,
+            Vec::from_iter(sales).join(" and ")
+        )
+    }
+}
+
+/// The applied sales of each order, with whether any file shows a refund.
+type Orders = BTreeMap<OrderKey, BTreeMap<(GroupId, Position), (Amount, PublicKey, bool)>>;
+
+fn collect_orders(statements: &[&VerifiedStatement]) -> Orders {
+    let mut orders = Orders::new();
+    for statement in statements {
+        for (terms, result) in statement.iter_sale_results() {
+            let (SaleResult::Applied { position, refunded }, Some(draw)) = (result, terms.draws.first()) else {
+                continue;
+            };
+            let sale = orders.entry(terms.get_order_key()).or_default().entry((*statement.group(), position));
+            sale.or_insert((terms.get_amount(), *draw.source.get_key(), false)).2 |= refunded > 0;
+        }
+    }
+    orders
+}
+
+/// Lists the double charges at the stalls that name `issuer`.
+pub fn list_double_charges(statements: &[VerifiedStatement], issuer: Option<PublicKey>) -> Vec<DoubleCharge> {
+    let mut files_by_vendor = BTreeMap::<_, Vec<_>>::new();
+    for statement in statements.iter().filter(|each| Some(each.genesis().issuer) == issuer) {
+        let Some(vendor) = &statement.genesis().extension.vendor else { continue };
+        files_by_vendor.entry(vendor.key).or_default().push(statement);
+    }
+    let mut charges = Vec::new();
+    for files in files_by_vendor.values().filter(|files| files.iter().any(|each| each.group() != files[0].group())) {
+        // A later statement may have the refund, and lack the request.
+        let is_refunded = |&(group, position): &(GroupId, Position)| {
+            files.iter().any(|each| *each.group() == group && each.sales().get_refunded_total(position) > 0)
+        };
+        for mut sales in collect_orders(files).into_values().filter(|sales| sales.len() > 1) {
+            sales.retain(|sale, &mut (.., has_refund)| !has_refund && !is_refunded(sale));
+            let positions = BTreeMap::from_iter(sales.keys().copied());
+            if let Some(&(amount, customer, _)) = sales.values().next().filter(|_| positions.len() > 1) {
+                let (vendor, currency) = (files[0].genesis().name.clone(), files[0].genesis().currency.clone());
+                charges.push(DoubleCharge { vendor, currency, amount, customer, sales: positions });
+            }
+        }
+    }
+    charges
+}

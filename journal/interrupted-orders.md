@@ -1,0 +1,49 @@
+# An order that the loss of a till interrupts
+
+**Problem.** A signed purchase A stays with a silent till, and the customer pays again, as B, at the failover stall. Testers on real processes and in the wallet
+got two ordinary sales, whether or not the till had stored A (bugs 2101 to 2103). No order spans the two stalls, so no ledger can refuse either.
+
+**Invariant.** The customer's device never causes the second charge. If both stalls execute the order, the customer, the staff and the operator are each told.
+
+## Not sending A
+
+The device only polls a request that it has left or that has timed out. Once the stall's clock is past the deadline it sends it, to get `lapsed` and its value back.
+
+| Option | Result |
+| --- | --- |
+| Send it with a stale send time, which a till orders only after the deadline | Rejected: it hands the request to a dishonest till, and gets no `Open` that keeps the retries alive |
+| Poll, whatever follows | A retry at the same till, after a short outage, would wait up to 60 s for A to lapse |
+| **Poll, unless a second attempt waits at the same stall** | Chosen. That stall pays only one of them. |
+
+## Linking B to A
+
+| Option | Result |
+| --- | --- |
+| B reuses A's offsets | That is a double-draw proof against an honest customer. |
+| Staff match ticket, amount and time | A second drink looks the same. |
+| A marker in the display name | It keeps the tag of B's id, but puts data into users' text. |
+| B signs A's tag | If one retry is rejected, the stall answers each later one with that rejection. |
+| **B signs A's tag with the last byte raised** | Chosen. No rule or format changes. |
+
+B then lacks the tag of its own id. So a chosen id first asks the stall whether another device has paid it. A device with only the key that later repeats B's id gets
+`ambiguous_id`, because the stall lists another one. A member's entry has no free field, so a purchase under a `--with-ledger` code is never linked: as a retry it is
+refused, and as a first attempt it is only withheld.
+
+## Refunding
+
+| Option | Result |
+| --- | --- |
+| `settle` nets the pair | A cheat signs two drinks at two live tills as one order, and gets one free. |
+| Refund a sale that its seller never showed as ordinary | It needs a barrier at the other stall, a stored state per sale, and still refunds a sale that was served just before a crash. It can also meet the late-sale refund of A. Not built. |
+| **List one sale of the pair, and let staff refund or accept it** | Chosen. It stores nothing but the acceptance. |
+
+Only one sale is listed, so that two staff devices refund the same position and the ledger rejects the second refund. It is the retry, unless the other is late on that
+device or the retry's stall has closed. A late sale loses its automatic refund once the other is refunded.
+
+Staff devices find pairs by reading the logs of a vendor's stalls into memory. A stored index by tag would add a random write to each sale's commit, also at
+the many stalls that never fail over.
+
+## Evidence
+
+`scenarios/orders.rs` crashes the till at each sync of a purchase, and cuts it off at 24 random times, half of them at 20% loss. Before the change the first excess
+charge, at the second sync, was reported to nobody.
