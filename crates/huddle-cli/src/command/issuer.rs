@@ -280,7 +280,8 @@ impl<'a> Issuer<'a> {
             copy_cells(row).into_iter().chain(value).chain(issue_row(index))
         });
         let content = sheet.encode_copy(&header, rows);
-        check_text_size(&content).map_err(|error| build_error("invalid_csv", format!("the output: {error}")))?;
+        check_text_size(&content, header.len())
+            .map_err(|error| build_error("invalid_csv", format!("the output: {error}")))?;
         write_file(output_file, content)?;
         let total: i128 = amounts.iter().copied().map(i128::from).sum();
         let text = format!(

@@ -16,7 +16,7 @@ use super::membership::render_qr_code;
 use super::output::build_error;
 use super::settle::decisions::DecisionsOption;
 use super::settle::single_vendors::record_vendor;
-use crate::spreadsheet::{Row, Sheet, encode_sheet, escape_text, is_same_name, is_unambiguous_text};
+use crate::spreadsheet::{Row, Sheet, check_text_size, encode_sheet, escape_text, is_same_name, is_unambiguous_text};
 
 const NAME_COLUMN: &str = "name";
 
@@ -160,7 +160,10 @@ fn write_identities(context: &Context, output_file: &Path, identities: &[VendorI
     for title in titles[header.len()..].iter_mut().filter(|title| header.iter().any(|name| is_same_name(title, name))) {
         title.insert_str(0, "input_");
     }
-    write_file(output_file, encode_sheet(&titles, rows))?;
+    let content = encode_sheet(&titles, rows);
+    check_text_size(&content, titles.len())
+        .map_err(|error| build_error("invalid_csv", format!("the output: {error}")))?;
+    write_file(output_file, content)?;
     let mut text = format!("Issued {} vendor identities to {}.", identities.len(), output_file.display());
     if let Some((cap, first)) = identities.first().and_then(|first| Some((first.ticket_cap?, first))) {
         let total = first.currency.format_money(i128::from(cap) * identities.len() as i128);

@@ -130,10 +130,11 @@ fn decode_text(bytes: &[u8]) -> (String, bool, bool) {
     (text.replace("\r\n", "\n").replace('\r', "\n").replace("\n\u{feff}", "\n"), encoding == WINDOWS_1252, has_errors)
 }
 
-/// Fails if `text` exceeds a limit. It counts each possible delimiter as a cell, because this precedes the parser.
-pub fn check_text_size(text: &[u8]) -> Result<()> {
+/// Fails if `text`, which has at least `column_count` columns, exceeds a limit. It counts each possible delimiter as a cell, because this precedes the parser.
+pub fn check_text_size(text: &[u8], column_count: usize) -> Result<()> {
     let count_bytes = |bytes: &[u8]| text.iter().filter(|byte| bytes.contains(byte)).count();
     for (count, limit, unit) in [
+        (column_count, MAX_COLUMNS, "columns"),
         (text.len(), MAX_TEXT_BYTES, "bytes of text"),
         (count_bytes(b"\n"), MAX_LINES, "lines"),
         (count_bytes(b"\n") + count_bytes(&DELIMITERS), MAX_CELLS, "cells"),
@@ -166,7 +167,7 @@ impl Sheet {
     pub fn parse(bytes: &[u8], required_column: &str, units: &[String]) -> Result<Self> {
         ensure!(bytes.len() <= MAX_TEXT_BYTES, "row 1: the file has over {MAX_TEXT_BYTES} bytes; split it");
         let (text, is_encoding_assumed, has_invalid_bytes) = decode_text(bytes);
-        check_text_size(text.as_bytes())?;
+        check_text_size(text.as_bytes(), 0)?;
         let is_required = |title: &str| is_column_title(title, required_column, units);
         let is_header = |row: &Row| row.cells.iter().any(|cell| is_required(cell));
         let find_header =

@@ -21,6 +21,7 @@ async fn stall_that_has_not_answered_this_block_list_is_reported() {
     assert_eq!([find_count(&summary, "Bar"), find_count(&summary, "Beer")], [Value::Null, 0.into()]);
 
     // A walk of several runs delivers one list to all stalls.
+    operator.run_collector(network, "").await.expect_json(0);
     drop(other);
     let _till = network.start_phone("Till").await;
     let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
@@ -66,4 +67,19 @@ async fn time_spent_on_one_statement_does_not_count_as_idle() {
     };
     let (output, ()) = tokio::join!(operator.run_collector(&festival.network, ""), release_lock);
     assert_eq!(output.expect_json(0)["seen_count"], 2);
+}
+
+#[tokio::test]
+async fn standbys_answer_does_not_show_that_the_till_holds_a_bulk_list() {
+    let mut festival = Festival::start().await;
+    let (operator, network) = (&festival.operator, &festival.network);
+    let sam = network.start_phone("Sam").await;
+    sam.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    festival.till.process.kill().await.unwrap();
+    operator.run_text("issuer block-list --key issuer.key --output blocks.bin --add tickets.csv").await;
+    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(3);
+    assert_eq!((&summary["seen_count"], &summary["stalls"][0]["missing_blocks"]), (&1.into(), &Value::Null));
+    drop(sam);
+    let _till = network.start_phone("Till").await;
+    operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
 }

@@ -114,6 +114,7 @@ async fn csv_file_past_a_limit_is_refused_with_that_limit() {
     };
     for (text, expected_cause) in [
         (format!("{}\n5\n", format_header(300_000)), "1024 columns"),
+        (format!("{}\n5\n", format_header(1024)), "the output: row 1: the file has over 1024 columns"),
         (format!("{}\n{}", format_header(1000), "5\n".repeat(6000)), "5000000 cells"),
         (format!("amount\n5{}\n", ",".repeat(6_000_000)), "5000000 cells"),
         (format!("amount\n{}", "5\n".repeat(1_000_001)), "1000000 lines"),

@@ -135,7 +135,7 @@ async fn stall_of_release_0_5_0_keeps_its_blocks_its_failover_and_its_payout_jou
     assert_eq!(refused["reason"], "ticket_blocked");
 
     let vic = fixture.0.start_phone("Vic").await;
-    dan.run_json(&["buy", &code, "1", "--id", "after-upgrade", "--timeout", "80"]).await;
+    dan.run_json(&["buy", &code, "1", "--timeout", "80"]).await;
     let count_groups = async |phone: &Phone| phone.run_json(&["groups"]).await["groups"].as_array().unwrap().len();
     wait_until(async || count_groups(&vic).await == 2).await;
     let groups = vic.run_json(&["groups"]).await;

@@ -10,7 +10,9 @@ use huddle_types::{AccountId, BlockList, Challenge, GroupId, Hash, MemoizingVeri
 use jiff::Timestamp;
 use serde::Serialize;
 
-use crate::command::files::{build_hashed_file_name, create_directory, lock_parent_directory, read_sheet, write_file};
+use crate::command::files::{
+    build_hashed_file_name, create_directory, is_header_only, lock_parent_directory, read_sheet, write_file,
+};
 use crate::command::format::format_table;
 use crate::command::issuer::parse_id;
 use crate::command::saved_files::write_proof_file_with_verifier;
@@ -18,7 +20,7 @@ use crate::command::settle::staleness::format_age;
 use crate::spreadsheet::{encode_sheet, escape_text};
 
 const FILE_NAME: &str = "collected.csv";
-const HEADER: [&str; 10] = [
+const HEADER: [&str; 12] = [
     "name",
     "group",
     "vendor_key",
@@ -29,6 +31,8 @@ const HEADER: [&str; 10] = [
     "missing_blocks",
     "seen_at",
     "block_list",
+    "list_holders",
+    "voters",
 ];
 
 /// One row of `collected.csv`.
@@ -47,6 +51,12 @@ struct StallRow {
     /// The id of the list that the stall last answered, or empty.
     #[serde(skip)]
     block_list: String,
+    /// The devices that have answered `block_list`, from [`format_device`].
+    #[serde(skip)]
+    list_holders: BTreeSet<String>,
+    /// Each must hold a list's segments, because the group does not order those.
+    #[serde(skip)]
+    voters: BTreeSet<String>,
     /// By the collector's clock.
     #[serde(serialize_with = "serialize_time")]
     seen_at: Timestamp,
@@ -56,11 +66,18 @@ fn serialize_time<S: serde::Serializer>(time: &Timestamp, serializer: S) -> Resu
     serializer.collect_str(time)
 }
 
+/// The prefix keeps a spreadsheet from taking it for a number.
+fn format_device(key: &PublicKey) -> String {
+    format!("key-{key:.16}")
+}
+
 impl StallRow {
     fn from_statement(statement: &VerifiedStatement) -> Self {
         let (genesis, accounts) = (statement.genesis(), statement.list_accounts());
         let takings = accounts.iter().filter(|account| account.id == AccountId(0));
         let takings: i128 = takings.map(|account| i128::from(account.balance) - account.get_deposited_total()).sum();
+        let certified_roster = statement.certificate().map(|each| each.checkpoint.get_next_roster());
+        let roster = certified_roster.unwrap_or_else(|| genesis.get_initial_roster());
         Self {
             name: genesis.name.to_string(),
             group: *statement.group(),
@@ -71,11 +88,14 @@ impl StallRow {
             currency: genesis.currency.code().to_owned(),
             missing_blocks: None,
             block_list: String::new(),
+            list_holders: BTreeSet::new(),
+            voters: roster.voters.iter().map(|voter| format_device(&voter.key)).collect(),
             seen_at: Timestamp::from_second(Timestamp::now().as_second()).unwrap_or_default(),
         }
     }
 
-    fn format_cells(&self) -> [String; 10] {
+    fn format_cells(&self) -> [String; 12] {
+        let join_devices = |devices: &BTreeSet<String>| escape_text(&Vec::from_iter(devices.clone()).join(" "));
         [
             escape_text(&self.name),
             self.group.to_string(),
@@ -87,12 +107,14 @@ impl StallRow {
             self.missing_blocks.unwrap_or(0).to_string(),
             self.seen_at.to_string(),
             escape_text(&self.block_list),
+            join_devices(&self.list_holders),
+            join_devices(&self.voters),
         ]
     }
 }
 
 fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
-    if !path.try_exists()? {
+    if !path.try_exists()? || is_header_only(path, &HEADER) {
         return Ok(BTreeMap::new());
     }
     read_sheet(path, "group", |sheet| {
@@ -101,18 +123,26 @@ fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
         let (groups, entries) = (sheet.parse_column("group", parse_id)?, sheet.parse_column("entries", str::parse)?);
         let (missing_blocks, times) =
             (sheet.parse_column("missing_blocks", str::parse)?, sheet.parse_column("seen_at", str::parse)?);
-        let [name_column, vendor_column, list_column] =
-            [sheet.find_column("name")?, sheet.find_column("vendor_key")?, sheet.find_column("block_list")?];
-        let rows = sheet.rows.iter().enumerate().map(|(index, row)| StallRow {
-            name: name_column.map(|column| row.cells[column].clone()).unwrap_or_default(),
+        let read_optional_texts = |name| -> Result<Vec<String>> {
+            let column = sheet.find_column(name)?;
+            Ok(sheet.rows.iter().map(|row| column.map(|index| row.cells[index].clone()).unwrap_or_default()).collect())
+        };
+        let [names, vendor_keys, lists, holders, voters] =
+            ["name", "vendor_key", "block_list", "list_holders", "voters"].map(read_optional_texts);
+        let (names, vendor_keys, lists, holders, voters) = (names?, vendor_keys?, lists?, holders?, voters?);
+        let split_devices = |text: &str| text.split_whitespace().map(str::to_owned).collect();
+        let rows = (0..sheet.rows.len()).map(|index| StallRow {
+            name: names[index].clone(),
             group: groups[index],
-            vendor_key: vendor_column.and_then(|column| row.cells[column].parse().ok()),
+            vendor_key: vendor_keys[index].parse().ok(),
             state: states[index].clone(),
             entries: entries[index],
             takings: takings[index].clone(),
             currency: currencies[index].clone(),
             missing_blocks: Some(missing_blocks[index]),
-            block_list: list_column.map(|column| row.cells[column].clone()).unwrap_or_default(),
+            block_list: lists[index].clone(),
+            list_holders: split_devices(&holders[index]),
+            voters: split_devices(&voters[index]),
             seen_at: times[index],
         });
         Ok(rows.map(|row| (row.group, row)).collect())
@@ -125,6 +155,7 @@ pub struct Register {
     challenge: Challenge,
     /// The id of this run's list, or empty if that has no block.
     block_list: String,
+    has_segments: bool,
     rows: BTreeMap<GroupId, StallRow>,
     /// The stalls that have answered in this run, each with its longest log and the most blocks that a device with that log
     /// lacked. Former staff do not learn what the stall has ordered since.
@@ -148,8 +179,9 @@ impl Register {
             0 => String::new(),
             _ => format!("list-{:.16}", Hash::compute("huddle/block-list-id", &blocks.encode_file()).to_string()),
         };
+        let has_segments = !blocks.segments.is_empty();
         let (rows, seen_groups, problems) = Default::default();
-        let mut register = Self { directory, issuer, challenge, block_list, rows, seen_groups, problems };
+        let mut register = Self { directory, issuer, challenge, block_list, has_segments, rows, seen_groups, problems };
         register.load_rows()?;
         Ok(register)
     }
@@ -203,12 +235,28 @@ impl Register {
         let closing_row = self.rows.get(&row.group).filter(|old| old.state != "open" && old.entries > row.entries);
         let seen = self.seen_groups.entry(row.group).or_default();
         *seen = closing_row.map_or((row.entries, missing_block_count), |old| (old.entries, 0)).max(*seen);
-        let missing_block_count = seen.1;
+        let (is_holder, missing_block_count) = (missing_block_count == 0, seen.1);
+        let old = self.rows.remove(&row.group).unwrap_or_else(|| row.clone());
+        let mut answer = (old.missing_blocks, old.block_list.clone(), old.list_holders.clone());
+        if !self.block_list.is_empty() {
+            let mut holders = if old.block_list == self.block_list { answer.2 } else { BTreeSet::new() };
+            holders.extend(statement.get_exporter().filter(|_| is_holder).as_ref().map(format_device));
+            answer = (Some(missing_block_count), self.block_list.clone(), holders);
+        }
+        let (missing_blocks, block_list, list_holders) = answer;
         // A device that is behind has not seen the stall's present state.
-        let row = self.rows.remove(&row.group).filter(|old| old.entries > row.entries).unwrap_or(row);
-        let (missing_blocks, block_list) = (Some(missing_block_count), self.block_list.clone());
-        self.rows.insert(row.group, StallRow { missing_blocks, block_list, ..row });
+        let row = if old.entries > row.entries { old } else { row };
+        self.rows.insert(row.group, StallRow { missing_blocks, block_list, list_holders, ..row });
         write_file(&path, encode_sheet(&HEADER, self.rows.values().map(StallRow::format_cells)))
+    }
+
+    /// Returns how many blocks of this run's list the stall lacks, or `None` if no run has heard that.
+    fn count_missing_blocks(&self, row: &StallRow) -> Option<usize> {
+        if self.block_list.is_empty() {
+            return self.seen_groups.contains_key(&row.group).then_some(0);
+        }
+        let lacks_voter = self.has_segments && row.state == "open" && !row.voters.is_subset(&row.list_holders);
+        row.missing_blocks.filter(|&count| row.block_list == self.block_list && (count > 0 || !lacks_voter))
     }
 
     pub fn into_summary(mut self, mut vendors: Vec<Vendor>) -> Summary {
@@ -220,21 +268,18 @@ impl Register {
         let seen_keys = BTreeSet::from_iter(self.rows.values().filter_map(|row| row.vendor_key));
         vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
         let mut stalls = Vec::from_iter(std::mem::take(&mut self.rows).into_values());
-        for row in &stalls {
-            if let Some(count @ 1..) = row.missing_blocks.filter(|_| self.seen_groups.contains_key(&row.group)) {
-                let (name, group) = (&row.name, row.group);
-                self.add_problem(format!(
-                    "a device of \"{name}\" ({group}) lacks {count} block(s), or has no quorum to order them"
-                ));
-            }
-        }
-        let unheard_rows = Vec::from_iter(stalls.iter_mut().filter(|row| !self.seen_groups.contains_key(&row.group)));
-        for row in unheard_rows {
-            row.missing_blocks = row.missing_blocks.filter(|_| row.block_list == self.block_list);
-            if !self.block_list.is_empty() && row.state == "open" && row.missing_blocks != Some(0) {
-                let cause = "may lack blocks of --blocks; collect again in its range";
-                self.add_problem(format!("\"{}\" ({}) has not answered, and {cause}", row.name, row.group));
-            }
+        for row in &mut stalls {
+            row.missing_blocks = self.count_missing_blocks(row);
+            let cause = match row.missing_blocks {
+                Some(count @ 1..) if row.state == "open" || self.seen_groups.contains_key(&row.group) => {
+                    format!("lacks {count} block(s), or has no quorum to order them")
+                }
+                None if row.state == "open" && !self.block_list.is_empty() => {
+                    "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned()
+                }
+                _ => continue,
+            };
+            self.add_problem(format!("a device of \"{}\" ({}) {cause}", row.name, row.group));
         }
         stalls.sort_by_cached_key(|row| (row.name.clone(), row.seen_at));
         Summary { stalls, seen_count: self.seen_groups.len(), unseen_vendors: vendors, problems: self.problems }
