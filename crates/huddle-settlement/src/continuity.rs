@@ -91,7 +91,8 @@ pub(crate) fn check_evidence(
     for founder in terms.registered_groups.iter().filter_map(|group| Some(&evidence.get(group)?.founder)) {
         old_founders.remove(founder);
     }
-    for group in last.iter_groups().filter(|group| !terms.lost_groups.contains(group)) {
+    // An earlier declaration does not explain why a stall is no longer registered.
+    for group in last.iter_groups().filter(|group| !terms.newly_lost_groups.contains(group)) {
         let current = evidence.get(&group);
         let was_registered =
             last.registered_groups.contains(&group) || current.is_some_and(|each| old_founders.contains(&each.founder));
@@ -99,7 +100,7 @@ pub(crate) fn check_evidence(
             return Err(PayoutError::UnregisteredStall(group));
         }
         // Release 0.5 also recorded the groups of strangers.
-        if current.is_some_and(|each| !each.is_paid) {
+        if current.is_some_and(|each| !each.is_paid) || terms.lost_groups.contains(&group) {
             continue;
         }
         let expected_length = last.log_lengths.get(&group).copied().unwrap_or(0);

@@ -103,6 +103,41 @@ fn registered_stall_is_paid_nightly_and_leftovers_only_in_a_final_batch() {
     assert_eq!(plan_payments(&mut stall, true), Ok(vec![(PayeeKind::Stall, 90), (PayeeKind::Ticket, 9900)]));
 }
 
+/// Release 0.5 recorded no registration, paid a founder's stalls in one line, and recorded the logs of strangers too.
+#[test]
+fn batch_of_release_0_5_is_continued() {
+    let mut stalls = [0, 1, 2].map(|index| {
+        let mut genesis = create_stall_genesis(0, index);
+        genesis.extension.vendor = None;
+        TestGroup::new(genesis)
+    });
+    let (ids, ticket) = (stalls.each_ref().map(|stall| *stall.ledger.group()), TestSource::issue_ticket(0, VALUE));
+    stalls[0].sell(&ticket, 0..100);
+    stalls[1].sell(&ticket, 100..300);
+    stalls[2].join_by_invite();
+    let terms = Terms { registered_groups: [ids[0], ids[1]].into(), ..create_terms() };
+    let plan_batch = |journal: &PayoutJournal, stalls: &mut [TestGroup], terms: &Terms| {
+        let settlement = settle(stalls.iter_mut().map(export_statement).collect(), terms);
+        journal.plan_batch(&settlement, terms, &PayoutOptions::default())
+    };
+    let mut journal = PayoutJournal::default();
+    let mut batch = plan_batch(&journal, &mut stalls, &terms).unwrap().unwrap();
+    batch.lines.truncate(1);
+    (batch.lines[0].payee.group, batch.lines[0].owed) = (None, 300);
+    batch.registered_groups.clear();
+    batch.log_lengths.insert(ids[2], 1);
+    journal.append_batch(batch).unwrap();
+    assert_eq!(plan_batch(&journal, &mut stalls, &terms), Ok(None));
+
+    stalls[1].sell(&ticket, 300..340);
+    stalls[2].sell(&ticket, 340..341);
+    let other_terms = Terms { registered_groups: [huddle_types::GroupId([7; 32])].into(), ..create_terms() };
+    assert!(matches!(plan_batch(&journal, &mut stalls, &other_terms), Err(PayoutError::UnregisteredStall(_))));
+    let lines = plan_batch(&journal, &mut stalls, &terms).unwrap().unwrap().lines;
+    let payments = BTreeMap::from_iter(lines.iter().map(|line| (line.payee.group, line.compute_payment())));
+    assert_eq!(payments, [(Some(ids[0]), 0), (Some(ids[1]), 40)].into());
+}
+
 #[test]
 fn commission_rate_is_a_percentage() {
     for (text, expected) in

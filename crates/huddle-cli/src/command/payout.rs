@@ -293,7 +293,9 @@ impl BatchView<'_> {
                 let (kind, key) = (format_code(&line.payee.kind), line.payee.key);
                 let label =
                     if line.name.as_str().is_empty() { key.to_string() } else { format!("\"{}\" ({key})", line.name) };
-                format!("OVERPAID {kind} {label} by {amount}, which later batches deduct")
+                format!(
+                    "OVERPAID {kind} {label} by {amount}; later batches deduct it, and otherwise you must recover it"
+                )
             });
         sections.extend(overpayments.chain(self.notices.iter().cloned()).reduce(|lines, line| lines + "\n" + &line));
         sections.join("\n\n")

@@ -35,3 +35,17 @@ async fn unpaid_share_stays_on_the_statement_and_in_the_settlement() {
     let [row] = &operator.read_csv("settlement/unpaid.csv")[..] else { panic!("expected one row") };
     assert_eq!([&row["debtor"], &row["payee"], &row["amount"], &row["memo"]], ["Cy", "Ann", "30.00", "'=Groceries"]);
 }
+
+/// Bug 2235.
+#[tokio::test]
+async fn share_of_a_guest_is_listed_as_unpaid() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let ann = network.start_phone("Ann").await;
+    for line in ["create Camp --name Ann", "split 36 Ann --guest Pia --memo Ferry", "dissolve"] {
+        ann.run_line(line).await;
+    }
+    ann.run_text(&["statement", "--output", operator.get_path("Camp.json").to_str().unwrap()]).await;
+    operator.run_text("settle Camp.json --output settlement").await;
+    let [row] = &operator.read_csv("settlement/unpaid.csv")[..] else { panic!("expected one row") };
+    assert_eq!(["debtor", "debtor_key", "payee", "amount"].map(|name| &row[name]), ["Pia", "", "Ann", "18.00"]);
+}

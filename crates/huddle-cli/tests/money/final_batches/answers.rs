@@ -180,3 +180,17 @@ async fn vendor_that_was_issued_singly_is_expected_although_no_file_shows_it() {
     let options = String::from_iter(rows.iter().map(|row| format!(" --lost-vendor {}", row["vendor_key"])));
     event.run_final_payout(&options).await.expect_text(0);
 }
+
+/// Bugs 2202 and 2206, on nodes.
+#[tokio::test]
+async fn former_staff_that_has_rejoined_as_a_customer_can_answer() {
+    let festival = crate::operator_files::Festival::start().await;
+    let staff = crate::support::start_customer(&festival.network, "Sam", &festival.ticket["ticket"]).await;
+    staff.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    staff.run_line("leave").await;
+    staff.run_line(format!("buy {} 2", festival.till.run_text(&["invite", "--stall", "--with-ledger"]).await)).await;
+    festival.close_stall("till").await;
+    assert!(festival.run_settle("").await.expect_text(3).contains("has not answered"));
+    festival.save_answer(&staff, "staff", &festival.operator.challenge_option).await;
+    festival.run_settle("").await.expect_text(0);
+}

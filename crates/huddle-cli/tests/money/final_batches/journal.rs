@@ -166,3 +166,17 @@ async fn batch_whose_csv_file_was_never_published_is_reported_as_new_once() {
     assert!(event.run_payout("").await.expect_text(0).contains("Nothing new to pay"));
     assert_eq!(event.sum_rows(|_| true), 1000);
 }
+
+/// Bug 2203.
+#[tokio::test]
+async fn stall_that_was_declared_lost_earlier_must_still_be_listed() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = take_top_up(&event);
+    event.save_answer("bar", &mut stall, FOUNDER);
+    let options = format!("--stalls stalls.csv --commission 10 --lost-stall {}", stall.ledger.group());
+    event.run_payout(&options).await.expect_text(0);
+    get_error_message(event.run_final_payout("--json").await, "invalid_argument");
+    event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+    assert_eq!(event.sum_payments(get_key(FOUNDER)), 1350);
+}
