@@ -22,3 +22,6 @@ The limit's test, `sale_at_a_stall_that_no_file_names_leaves_the_leftovers_provi
 
 Checked by the referee, a model: both points of "What has no fix" hold for a device or vendor that no file names. That the other staff of a lost stall did not have to answer was
 fixable, because its statement names them, and is fixed: [bug 1810](bug-1810-named-staff-need-not-answer.md).
+
+Release 0.5.0 still exited with 0 for provisional leftovers unless `--vendors` was given. `settle` now always exits with 3 for them, so a script that settles tickets needs `--vendors` and
+`--challenge`, or `--stalls`. The test is `provisional_leftovers_never_exit_with_0`.
