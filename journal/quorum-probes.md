@@ -22,7 +22,9 @@ random sequences stalled too.
 - **A timeout of 3 s at every roster size.** Slow groups repeated their probes. Thirty members formed over six hops on 1 of 12 seeds, where the test requires 4, and 3 of 37
   runs without gossip repair did not converge. On two seeds of `camp`, the worst arrival p99 rose from 8.7 to 10.6 s.
 - **A timeout of 10 s, and none for additions to ten voters.** Six hops formed, but 2 of the 37 runs did not converge: voters that were suspended while they watched took
-  too long to return. A current node outside a roster of seven or more now needs no probe, because the ledger sizes that addition by the voters that it has heard.
+  too long to return.
+- **No probe from a current node outside a roster of seven or more.** Those runs converged, but the stuck scenario 7200394, whose roster falls to five, did not. The bound also
+  ignored a larger `min_voters`. It is now any roster above both four and `min_voters`: that retains no sleeper, and the ledger sizes its additions by the voters that it has heard.
 
 ## Costs and limits
 

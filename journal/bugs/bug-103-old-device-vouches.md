@@ -102,3 +102,12 @@ Their groups are [archives](../archives.md), and order nothing: `version_2_backu
 - **No other sequence was found** with moves, wipes, restores, old devices, two stores on one device, pending rosters or superseded cuts.
 - **Dropping the tie-break is right.** With it, one truthful confirmation and one unasked renewal reverse a payment.
 - A confirmation states that other members' former devices never run again, which its user cannot enforce. With three or more voters, an honest answer can still end in a reversal.
+
+## Sixth fix: no confirmation that the old devices can outweigh
+
+A confirmation now needs the weight `n + f`. Any other renewal then needs a confirmation too, which is false. So the user no longer vouches for other members' former devices.
+
+- **Tests.** `no_user_is_asked_to_confirm_a_renewal_that_the_old_devices_could_contradict` failed before the fix. The random runs of the negotiation now allow no reversal beside an unconfirmed cut at any size.
+- **Cost.** A group no longer recovers from 2 of 3, 3 of 6 or 4 of 9 voters that are all on new devices without `retire-device`. It shows `too_few_intact_voters`, which names the ways on:
+  one former device, or `huddle continue`.
+- **Limit.** A false confirmation, or a copied state directory, can still reverse payments.

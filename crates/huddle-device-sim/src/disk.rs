@@ -78,6 +78,12 @@ pub fn copy_data_directory(source: &Path, target: &Path) {
     copy_directory(&get_data_directory(source), &get_data_directory(target));
 }
 
+/// Copies the data directory and the state directory in `source` to `target`, which the clone cannot notice.
+#[cfg(test)]
+pub fn clone_device(source: &Path, target: &Path) {
+    copy_directory(&source.join(LIVE_DIRECTORY_NAME), &target.join(LIVE_DIRECTORY_NAME));
+}
+
 /// Replaces the data directory in `target` by one that has only the key of `source`, which may be `target`.
 pub fn copy_key(source: &Path, target: &Path) {
     let key = huddle_node::load_key(&get_data_directory(source).join(KEY_FILE_NAME)).expect("cannot read the key");

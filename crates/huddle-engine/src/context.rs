@@ -8,9 +8,7 @@ use std::borrow::Cow;
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
 use huddle_store::{Result as StoreResult, Store};
-use huddle_types::{
-    Account, AccountId, EventRef, Instant, Item, Operation, Position, PublicKey, SecretKey, Verifier, VoterId,
-};
+use huddle_types::{Account, AccountId, EventRef, Instant, Item, Position, PublicKey, SecretKey, Verifier, VoterId};
 use rand::rngs::ChaCha20Rng;
 
 use crate::clock::WallClock;
@@ -51,8 +49,6 @@ pub(crate) enum Effect {
     ReportOutdated,
     /// The signer has changed which voter ids this store may use.
     VoterIdsChanged,
-    /// This run has created this entry with a random salt, so its ordering shows that the ledger is fresh.
-    SaltedEntry(Operation),
     /// Gossip must pull this event.
     PullEvent(EventRef),
     /// An input of the rule for creating an event has changed.

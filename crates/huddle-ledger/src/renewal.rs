@@ -115,7 +115,10 @@ impl StoreStatus {
 pub enum Support {
     /// A quorum may have ordered entries that no intact store descends from.
     Insufficient,
-    /// The renewal keeps what the roster has ordered, but other devices of its voters may have renewed it already.
+    /// The renewal keeps what the roster has ordered, but the former devices of its lost voters can reach
+    /// [`Self::Sufficient`] for another one. No user can exclude that.
+    Ambiguous,
+    /// Any other renewal of the roster needs a confirmation too, by a user whose key takes part in this one.
     NeedsConfirmation,
     /// No other renewal of the roster has this level of support.
     Sufficient,
@@ -124,7 +127,7 @@ pub enum Support {
 /// Returns what the stores of `roster` allow.
 ///
 /// With `f` dishonest voters of `n`, the weights in two renewals add up to at most `2(n - f) + 4f`. So at most one has
-/// a weight above `n + f`. If only `h` intact stores count, that is `2h - n > f`.
+/// a weight above `n + f`. If only `h` intact stores count, that is `2h - n > f`. Beside a weight below `n + f`, another can.
 pub fn assess_support(roster: &Roster, get_status: impl Fn(&PublicKey) -> StoreStatus) -> Support {
     let statuses = Vec::from_iter(roster.voters.iter().map(|voter| get_status(&voter.key)));
     let lost_count = statuses.iter().filter(|&&status| status != StoreStatus::Intact).count();
@@ -134,8 +137,10 @@ pub fn assess_support(roster: &Roster, get_status: impl Fn(&PublicKey) -> StoreS
         Support::Insufficient
     } else if lost_count == 0 || weight > statuses.len() + max_dishonest_count {
         Support::Sufficient
-    } else {
+    } else if weight == statuses.len() + max_dishonest_count {
         Support::NeedsConfirmation
+    } else {
+        Support::Ambiguous
     }
 }
 

@@ -11,7 +11,7 @@ pub async fn confirm_upgrade(context: &Context) -> Result<()> {
 
 pub async fn confirm_device(context: &Context) -> Result<()> {
     let groups = context.connect_node()?.confirm_device().await?;
-    context.output.print_value(&groups, "Confirmed in each group that asked: no other device has replaced this one, and the lost voters' former devices will not run again.")
+    context.output.print_value(&groups, "Confirmed in each group that asked: no other device has replaced this one.")
 }
 
 pub async fn retire_device(context: &Context) -> Result<()> {

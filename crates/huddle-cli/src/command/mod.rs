@@ -146,8 +146,8 @@ enum Command {
     ConfirmUpgrade,
     /// Let a group recover from lost stores, when its status asks for this
     ///
-    /// Run it only if you have used the group on no other device since it last worked on this one, and the former devices of
-    /// the members that the status names will never run it again. Otherwise it can reverse final payments.
+    /// Run it only if you have used the group on no other device since it last worked on this one. Otherwise it can reverse
+    /// final payments.
     #[command(after_help = "Example:\n  huddle confirm-device")]
     ConfirmDevice,
     /// Give up this device's votes, before its data directory moves to another device

@@ -1,10 +1,13 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
+mod forks;
 mod kitties;
 mod late_sales;
 mod orders;
 mod purchases;
 mod refreshes;
+mod renewals;
+mod rosters;
 mod shop;
 mod stalls;
 

@@ -67,15 +67,17 @@ impl Engine {
         }
     }
 
-    /// Returns whether members in range may still be about to confirm the copy. It is true for at most 4 s per attempt, and
-    /// a [`StatusChanged`](crate::Notification::StatusChanged) follows each change.
+    /// Returns whether members in range may still be about to confirm the copy or to compare its events. It is true for a
+    /// few seconds per attempt, and a [`StatusChanged`](crate::Notification::StatusChanged) follows each change.
     pub fn awaits_confirmations(&self) -> bool {
-        self.is_radio_on() && self.replication.awaits_first_replies()
+        self.is_radio_on() && (self.replication.awaits_first_replies() || self.evidence.is_delivering())
     }
 
-    /// Returns whether the copy is unconfirmed, or a device may still be fetching the log of a dissolved group from it.
+    /// Returns whether the copy is unconfirmed, is being compared for forks, or a device may still be fetching the log of a
+    /// dissolved group from it.
     pub fn may_hold_last_copy(&self, now: Instant) -> bool {
         self.has_unconfirmed_copy()
+            || self.is_radio_on() && self.evidence.is_delivering()
             || self.membership.get_phase() == Phase::Dissolved && self.replication.is_serving(now)
     }
 
@@ -370,7 +372,7 @@ impl Engine {
                 self.handover.set_deadlines(context.node(), self.membership.get_phase(), phase, is_serving)
             });
         }
-        with_context!(self, |context| self.handover.check_deadlines(context))
+        with_context!(self, |context| self.handover.check_deadlines(context)) && !self.evidence.is_delivering()
     }
 
     /// Silences a customer that has nothing pending and has left its stall's range, and restarts its sync on its return.

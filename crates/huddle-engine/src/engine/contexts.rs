@@ -148,7 +148,6 @@ impl Engine {
                 Effect::OutboxRetry(time) => self.set_outbox_retry(time),
                 Effect::ReportOutdated => self.report.mark_outdated(),
                 Effect::VoterIdsChanged => self.apply_roster(),
-                Effect::SaltedEntry(operation) => self.freshness.record_salted_entry(operation),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
                 Effect::CreationRuleStale => self.creator.mark_stale(),
                 Effect::OverheardPing(voter) => self.monitor.record_ping(self.now, self.ledger.roster(), voter),

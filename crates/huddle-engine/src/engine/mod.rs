@@ -311,6 +311,7 @@ impl Engine {
             self.call_hook(|hook, context| hook.observe_input(context, &event));
             self.end_initial_idle();
             self.pending_pool.record_neighbor();
+            self.renewal.record_contact(self.now);
             self.retain_reported_statement();
             self.handle_link_event(arrival_time, event)?;
             self.handle_catch_up_outputs()?;
@@ -339,8 +340,9 @@ impl Engine {
         self.run_renewal()?;
         self.update_outbox()?;
         self.announce_own_clock();
+        self.exchange_evidence();
         if !self.ledger.is_closed() {
-            self.exchange_evidence();
+            self.submit_evidence();
             self.release_backup_items();
             self.ping_voters();
         }
@@ -362,11 +364,14 @@ impl Engine {
     fn send_due_frames(&mut self) {
         self.send_customer_frames();
         self.query_group_clock();
-        if !self.renewal.is_blocking(self.ledger.height()) && !self.dormancy.is_dormant() {
+        // A replaced device does not hear the announcements with which its replacement cancels the renewal.
+        let is_blocked = self.renewal.is_blocking(self.ledger.height()) && !self.signer.is_replaced();
+        if !is_blocked && !self.dormancy.is_dormant() {
             self.request_carrier();
         }
         self.send_announcement();
         self.send_presence_messages();
+        with_context!(self, |context| self.freshness.send_attestations(context));
         self.exchange_pending_entries();
         self.send_block_list();
         self.send_gossip_frames();
@@ -492,6 +497,9 @@ impl Engine {
     }
 
     fn handle_link_event(&mut self, arrival_time: Instant, event: LinkEvent) -> StoreResult<()> {
+        if self.ledger.is_closed() && matches!(event, LinkEvent::Gossip { .. }) {
+            self.evidence.record_gossip_after_closing(self.now);
+        }
         match event {
             LinkEvent::Gossip { peer, frame } => self.handle_gossip_frame(arrival_time, peer, &frame),
             LinkEvent::Symbol { peer, symbol } => {
@@ -548,7 +556,7 @@ impl Engine {
             }
             Ok(Message::AttestationQuery { salt, replied_voters }) => {
                 with_context!(self, |context| {
-                    self.freshness.get_attestation().handle_query(context, sender, salt, &replied_voters)
+                    self.freshness.handle_attestation_query(context, sender, salt, &replied_voters)
                 })
             }
             Ok(Message::Attestation { key, log_length, signature }) => {

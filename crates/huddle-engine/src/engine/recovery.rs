@@ -50,9 +50,8 @@ impl Engine {
         Ok(())
     }
 
-    /// Records the user's statement that no other device of this member has run the group since this one got its vote, and
-    /// that the lost voters' former devices will not run it again. It applies only to the renewal for which the notice
-    /// `device_unconfirmed` is shown.
+    /// Records the user's statement that no other device of this member has run the group since this one got its vote. It
+    /// applies only to the renewal for which the notice `device_unconfirmed` is shown.
     pub fn confirm_device(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         self.renewal.confirm_cut();
@@ -250,7 +249,9 @@ impl Engine {
         with_context!(self, |context| self.signer.prepare_resume(context))
     }
 
+    /// Records `operation`, whose salt was drawn in this step. An older salt would not show that the ledger is fresh.
     pub(super) fn register_salted_entry(&mut self, operation: &Operation) {
+        self.freshness.record_salted_entry(operation.clone());
         with_context!(self, |context| self.signer.register_salted_entry(context, operation));
     }
 

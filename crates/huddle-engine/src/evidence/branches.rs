@@ -44,6 +44,8 @@ pub(super) struct Branches {
     longer_successor: Option<(Roster, Certificate)>,
     halt_at: Option<Instant>,
     next_certificate_at: Instant,
+    /// The first and the last gossip frame since the closing, or since the last announcement of the certificate after it.
+    gossip_times: Option<(Instant, Instant)>,
     /// A halted node's next announcements, which it repeats in turn.
     halted_announcements: VecDeque<Vec<BranchMessage>>,
     /// The datagrams of a halted node's announcement.
@@ -94,6 +96,9 @@ impl Evidence {
         if context.check_timer(self.branches.halt_at) {
             return context.push_effect(Effect::HaltForConflict);
         }
+        if context.ledger.is_closed() {
+            return;
+        }
         let height = context.store.get_certified_state().map_or(0, |certified| certified.certificate.checkpoint.height);
         let has_removed_voter = context.ledger.has_removed_voter();
         let mut is_due = std::mem::replace(&mut self.branches.announced_height, height) != height
@@ -109,13 +114,22 @@ impl Evidence {
         }
     }
 
+    /// Records a frame of a member that lacks the closing certificate. If such frames continue, it may be on another branch.
+    pub fn record_gossip_after_closing(&mut self, now: Instant) {
+        self.branches.gossip_times.get_or_insert((now, now)).1 = now;
+    }
+
     /// Returns from when this node has reason to suspect another branch, which may have the same rosters as its own.
     fn get_suspicion_time(&self, node: NodeView) -> Option<Instant> {
         match node.fault {
             Some(fault) => matches!(&*fault.code, "conflicting_certificates" | "state_mismatch").then_some(node.now),
             // Most stalls have another cause, and larger or more certificates would prolong them.
             None if node.is_customer() || node.ledger.roster().voters.len() > MAX_SMALL_VOTER_COUNT => None,
-            None if !node.status.is_radio_on || node.ledger.is_closed() => None,
+            None if !node.status.is_radio_on => None,
+            None if node.ledger.is_closed() => self
+                .branches
+                .gossip_times
+                .and_then(|(first, last)| (last - first >= CERTIFICATE_INTERVAL).then_some(last)),
             None if self.proofs.contains_key(&node.key) => Some(node.now),
             None => node.progress.get_stall_time().map(|time| time + CERTIFICATE_INTERVAL),
         }
@@ -136,6 +150,9 @@ impl Evidence {
         context.set_deadline(Some(context.now + interval));
         let message = build_successor(&certificate);
         if context.fault.is_none() {
+            if self.branches.gossip_times.take().is_some() {
+                self.announce_last_events(context);
+            }
             return self.send_branch_message(context, message);
         }
         // No commit may cover the datagrams that the link has held since the halt.

@@ -2,8 +2,10 @@
 //!
 //! A member that returns by a checkpoint drops its unordered events, so no voter ever cites them. Instead it broadcasts a
 //! short hash of each voter's last one. A member that holds another event with that id answers with its signed header.
+//! Nobody cites anything in an idle group either, so there the members without a vote announce their last events at intervals.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use huddle_consensus::Consensus;
@@ -29,6 +31,11 @@ const MAX_HEADER_COUNT: usize = 10;
 const ANNOUNCEMENT_COUNT: u32 = 4;
 /// The delay of the first announcement, which leaves the channel to the sync. It doubles with each one.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(4);
+/// The same for a node that has asked to leave or whose group has ended, which may soon delete its headers.
+const FINAL_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(150);
+/// How long such a node waits for the answers to its last announcement.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const IDLE_ANNOUNCEMENT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// Members that return together announce together, and each announcement has several answers. In a large group each waits
 /// for a random part of this much per voter, which is about six times the airtime that they take at 1 Mbit/s.
 const ANNOUNCEMENT_SPREAD_PER_VOTER: Duration = Duration::from_millis(100);
@@ -43,6 +50,8 @@ pub(super) struct Headers {
     skipped_tips: BTreeSet<EventId>,
     sent_count: u32,
     announce_at: Option<Instant>,
+    last_announced_at: Option<Instant>,
+    idle_announce_at: Option<Instant>,
     next_headers_at: Instant,
     next_tags_at: Instant,
 }
@@ -50,6 +59,10 @@ pub(super) struct Headers {
 impl Headers {
     /// Returns the time of the next announcement, and draws it if there is none.
     fn schedule_announcement(&mut self, context: &mut Context, first_delay: Duration) -> Instant {
+        if context.node().has_ended() {
+            let latest_time = context.now + FINAL_ANNOUNCEMENT_DELAY * (1 << self.sent_count);
+            return *self.announce_at.insert(self.announce_at.map_or(latest_time, |time| time.min(latest_time)));
+        }
         *self.announce_at.get_or_insert_with(|| {
             let voter_count = context.ledger.roster().voters.len();
             let rank = if voter_count > MAX_SMALL_VOTER_COUNT { context.rng.random_range(0..voter_count) } else { 0 };
@@ -133,11 +146,46 @@ impl Evidence {
         delay.clamp(ANNOUNCEMENT_DELAY, MAX_ANNOUNCEMENT_DELAY)
     }
 
-    pub fn announce_skipped_tips(&mut self, context: &mut Context, gossip: &Gossip, link: &Link) {
-        if self.headers.skipped_tips.is_empty()
-            || !context.status.is_current
-            || context.progress.is_stalled(context.now)
+    fn can_announce_tips(&self, node: NodeView) -> bool {
+        !self.headers.skipped_tips.is_empty()
+            && node.status.is_current
+            && (!node.progress.is_stalled(node.now) || node.ledger.is_dissolved() || node.is_account_closed())
+    }
+
+    /// Returns whether announcements of skipped tips or their answers are to come.
+    pub(super) fn is_comparing_tips(&self, context: &mut Context) -> bool {
+        self.can_announce_tips(context.node())
+            || self.headers.last_announced_at.is_some_and(|time| !context.check_timer(time + ANSWER_TIMEOUT))
+    }
+
+    /// Announces the last events at intervals, if this member follows a small group that `is_idle` without a vote.
+    pub fn announce_idle_tips(&mut self, context: &mut Context, is_idle: bool) {
+        let node = context.node();
+        let is_observer = is_idle && node.status.voter.is_none() && node.status.is_current;
+        if !is_observer
+            || node.ledger.roster().voters.len() > MAX_SMALL_VOTER_COUNT
+            || node.has_ended()
+            || node.is_customer()
         {
+            self.headers.idle_announce_at = None;
+            return;
+        }
+        if self.headers.idle_announce_at.take_if(|time| *time <= context.now).is_some() {
+            self.announce_last_events(context);
+        }
+        let draw_time = || context.now + context.rng.random_range(IDLE_ANNOUNCEMENT_INTERVAL);
+        let announce_at = *self.headers.idle_announce_at.get_or_insert_with(draw_time);
+        context.set_deadline(Some(announce_at));
+    }
+
+    pub(super) fn announce_last_events(&mut self, context: &mut Context) {
+        let ids =
+            context.ledger.roster().voters.iter().map(|voter| EventId { voter: voter.id, sequence: Sequence::MAX });
+        self.send_event_tags(context, &self.list_last_headers(ids), false);
+    }
+
+    pub fn announce_skipped_tips(&mut self, context: &mut Context, gossip: &Gossip, link: &Link) {
+        if !self.can_announce_tips(context.node()) {
             return;
         }
         let first_delay = self.compute_announcement_delay(context.node(), gossip, link);
@@ -148,7 +196,7 @@ impl Evidence {
         let ids = self.headers.take_announcement();
         self.send_event_tags(context, &self.list_last_headers(ids.into_iter()), false);
         let headers = &mut self.headers;
-        headers.announce_at = None;
+        (headers.announce_at, headers.last_announced_at) = (None, Some(context.now));
         if headers.skipped_tips.is_empty() {
             context.store.delete_row(&SKIPPED_TIPS, &());
             return;

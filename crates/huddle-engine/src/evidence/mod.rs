@@ -2,6 +2,7 @@
 
 mod branches;
 pub(crate) mod conflicts;
+mod delivery;
 mod headers;
 mod history;
 
@@ -31,6 +32,7 @@ pub(crate) struct Evidence {
     /// The keys whose submission was postponed, which happens once only.
     postponed: BTreeSet<PublicKey>,
     branches: branches::Branches,
+    delivery: delivery::Delivery,
     headers: headers::Headers,
 }
 

@@ -4,13 +4,14 @@
 //! as closed only once the group has ordered a `Barrier` of it, which *fences* every run that a lost store has signed. Without
 //! a live account nothing can be ordered, and the voters attest their log lengths instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use huddle_link::{Recipient, Sender};
+use huddle_link::{MemberId, Recipient, Sender};
 use huddle_types::{GroupId, Hash, Instant, PublicKey, Signature, Voter, VoterId};
 use rand::RngExt;
 
+use super::Freshness;
 use crate::context::{Context, Effect};
 use crate::message::Message;
 use crate::node_view::NodeView;
@@ -19,6 +20,7 @@ use crate::node_view::NodeView;
 const QUERY_INTERVALS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
 /// Limits the signatures that queries cost a voter.
 const MIN_REPLY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PENDING_QUERY_COUNT: usize = 16;
 
 impl NodeView<'_> {
     /// Returns whether another store of this key may have signed entries that the ledger lacks, and that have executed or still
@@ -58,6 +60,15 @@ pub(crate) struct Attestation {
     query_interval: Duration,
     next_query_at: Instant,
     next_reply_at: Instant,
+    /// Oldest first.
+    pending_queries: VecDeque<PendingQuery>,
+}
+
+/// A query that this voter answers once it has passed the barrier `barrier_number`.
+struct PendingQuery {
+    member: MemberId,
+    salt: [u8; 8],
+    barrier_number: u64,
 }
 
 fn hash_attestation(group: &GroupId, salt: [u8; 8], log_length: u64) -> Hash {
@@ -99,16 +110,6 @@ impl Attestation {
         self.log_lengths.values().copied().max().filter(|&length| length > context.ledger.log().length())
     }
 
-    pub fn handle_query(&mut self, context: &mut Context, sender: Sender, salt: [u8; 8], replied_voters: &[VoterId]) {
-        let is_asked = context.status.signing_voter.is_some_and(|voter| !replied_voters.contains(&voter));
-        if is_asked && context.now >= self.next_reply_at {
-            self.next_reply_at = context.now + MIN_REPLY_INTERVAL;
-            let (key, log_length) = (context.key, context.ledger.log().length());
-            let signature = context.secret_key.sign(&hash_attestation(context.ledger.group(), salt, log_length));
-            context.send_message(Recipient::Member(sender.member), Message::Attestation { key, log_length, signature });
-        }
-    }
-
     pub fn handle_reply(&mut self, node: NodeView, key: PublicKey, log_length: u64, signature: &Signature) {
         if let Some(salt) = self.salt.filter(|_| !self.is_complete)
             && node.ledger.roster().find_voter_by_key(&key).is_some()
@@ -116,6 +117,40 @@ impl Attestation {
             && node.verifier.verify(&key, &hash_attestation(node.ledger.group(), salt, log_length), signature)
         {
             self.log_lengths.insert(key, log_length);
+        }
+    }
+}
+
+impl Freshness {
+    /// Requests a barrier for the query with `salt`. An entry can be final at another member before any voter has decided it.
+    pub fn handle_attestation_query(
+        &mut self,
+        context: &mut Context,
+        sender: Sender,
+        salt: [u8; 8],
+        replied_voters: &[VoterId],
+    ) {
+        let is_asked = context.status.signing_voter.is_some_and(|voter| !replied_voters.contains(&voter));
+        let Attestation { pending_queries, next_reply_at, .. } = &self.attestation;
+        if is_asked && context.now >= *next_reply_at && pending_queries.iter().all(|query| query.salt != salt) {
+            let query = PendingQuery { member: sender.member, salt, barrier_number: self.request_barrier() };
+            let attestation = &mut self.attestation;
+            attestation.next_reply_at = context.now + MIN_REPLY_INTERVAL;
+            if attestation.pending_queries.len() == MAX_PENDING_QUERY_COUNT {
+                attestation.pending_queries.pop_front();
+            }
+            attestation.pending_queries.push_back(query);
+        }
+    }
+
+    /// Answers the queries whose barriers have passed.
+    pub fn send_attestations(&mut self, context: &mut Context) {
+        while let Some(PendingQuery { member, salt, .. }) =
+            self.attestation.pending_queries.pop_front_if(|query| self.barriers.is_proven(query.barrier_number))
+        {
+            let (key, log_length) = (context.key, context.ledger.log().length());
+            let signature = context.secret_key.sign(&hash_attestation(context.ledger.group(), salt, log_length));
+            context.send_message(Recipient::Member(member), Message::Attestation { key, log_length, signature });
         }
     }
 }

@@ -45,6 +45,10 @@ impl Barriers {
     pub fn has_running_proof(&self) -> bool {
         self.last_covered.is_some()
     }
+
+    pub fn is_proven(&self, number: u64) -> bool {
+        number <= self.last_proven
+    }
 }
 
 impl Freshness {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use huddle_consensus::Consensus;
-use huddle_types::{EventId, Instant, Operation};
+use huddle_types::{EventId, Genesis, Instant, Operation};
 use rand::RngExt;
 
 use super::queue_operation;
@@ -19,8 +19,6 @@ use crate::outbox::Outbox;
 /// A node that learns later that its probe was ordered may have missed an outage since. Each such probe doubles the timeout.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
-/// From this size on, a roster that loses all but a quorum still exceeds the default `min_voters`.
-const MIN_LARGE_VOTER_COUNT: usize = 7;
 
 /// What a probe needs from the other components.
 pub(crate) struct ProbeInputs<'a> {
@@ -50,9 +48,11 @@ fn is_probe_entry(operation: &Operation) -> bool {
     matches!(operation, Operation::Join(_) | Operation::Barrier { .. })
 }
 
-/// The ledger adds a voter to a large roster only if the others are a quorum. The probe need only show that the roster is large.
+/// Returns whether this key is outside a roster that retains no sleeper and can lose a voter. The ledger then adds it only if
+/// the heard voters are a quorum without it, so the probe need only show that the roster is recent.
 fn is_large_roster_addition(NodeView { ledger, key, .. }: NodeView) -> bool {
-    ledger.roster().voters.len() >= MIN_LARGE_VOTER_COUNT && ledger.roster().find_voter_by_key(&key).is_none()
+    let min_voters = ledger.genesis().min_voters.max(Genesis::DEFAULT_MIN_VOTERS);
+    ledger.roster().voters.len() > min_voters.into() && ledger.roster().find_voter_by_key(&key).is_none()
 }
 
 impl QuorumProbe {

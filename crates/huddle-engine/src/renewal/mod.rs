@@ -32,6 +32,8 @@ use crate::statements::load_ledger;
 pub(super) const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store whose replacement has voted also waits until ordering has been stalled for this long.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(6);
+/// A node that hears no member for this long is out of range, so its stall says nothing about its replacement.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(7);
 /// The interval between a voter's announcements, for each voter of the roster, and its minimum.
 const ANNOUNCEMENT_INTERVAL_PER_VOTER: Duration = Duration::from_millis(15);
 const MIN_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(200);
@@ -41,6 +43,9 @@ pub(crate) struct VoterRenewal {
     negotiation: Negotiation,
     /// The ledger's height, and since when this voter has been without a usable id at that height.
     waiting_since: Option<(Height, Instant)>,
+    /// When this node last heard a member, and when it did so after [`CONTACT_TIMEOUT`] of silence.
+    heard_at: Instant,
+    returned_at: Instant,
     resume: Option<Operation>,
     /// The plan that this voter has signed, and an agreed one that it may not sign yet.
     signing: Option<Plan>,
@@ -50,6 +55,8 @@ pub(crate) struct VoterRenewal {
     /// The hash of the cut that waits for [`Self::confirm_cut`], and of the one that the user has confirmed.
     unconfirmed_cut: Option<Hash>,
     confirmed_cut: Option<Hash>,
+    /// Whether the last step found that the former devices of the lost voters could contradict the agreed cut.
+    is_ambiguous: bool,
     loss_reports: LossReports,
     /// Whether [`Self::find_lost_sole_voter`] found one in the last step.
     had_lost_sole_voter: bool,
@@ -97,6 +104,7 @@ impl VoterRenewal {
             lost_sole_voter,
             refusal: self.refusal.map(|(_, error)| error),
             is_unconfirmed: self.unconfirmed_cut.is_some(),
+            is_ambiguous: self.is_ambiguous,
             is_replaced: is_replaced_device && !self.is_blocking(node.ledger.height()),
             is_unverified: signer.is_restored && !signer.is_verified() && !node.status.is_current,
         };
@@ -184,9 +192,10 @@ impl VoterRenewal {
         }
         // An intact voter that has signed is asked too if another one loses its store before signing.
         let plan = self.candidate.as_ref().or(self.signing.as_ref());
-        self.unconfirmed_cut = plan
-            .filter(|plan| self.check_permission(context.node(), signer, plan) == Permission::NeedsConfirmation)
-            .map(|plan| plan.cut_hash);
+        let permission = plan.map(|plan| self.check_permission(context.node(), signer, plan));
+        self.unconfirmed_cut =
+            plan.filter(|_| permission == Some(Permission::NeedsConfirmation)).map(|plan| plan.cut_hash);
+        self.is_ambiguous = permission == Some(Permission::Refused);
         context.push_effect(Effect::CreationRuleStale);
         if signer.has_changes() {
             context.push_effect(Effect::UrgentSync);
@@ -209,6 +218,13 @@ impl VoterRenewal {
         minimum.max(ANNOUNCEMENT_INTERVAL_PER_VOTER * roster.voters.len() as u32)
     }
 
+    /// Records that a frame of this group has arrived.
+    pub fn record_contact(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.heard_at, now) >= CONTACT_TIMEOUT {
+            self.returned_at = now;
+        }
+    }
+
     /// Returns whether this voter cannot use its id, and the group has not replaced it in time.
     fn check_lost_voter_id(&mut self, context: &mut Context, signer: &Signer) -> bool {
         let (height, is_lost) = (context.ledger.height(), signer.has_lost_voter_id(context.node()));
@@ -220,7 +236,7 @@ impl VoterRenewal {
         let has_voted = |voter: &Voter| context.node().get_ordered_sequence(voter.id) > 0;
         let has_replacement_voted =
             signer.is_replaced() && context.ledger.roster().find_voter_by_key(&context.key).is_some_and(has_voted);
-        let takeover_time = context.progress.get_stall_time().map(|time| time + TAKEOVER_TIMEOUT);
+        let takeover_time = context.progress.get_stall_time().map(|time| time.max(self.returned_at) + TAKEOVER_TIMEOUT);
         signer.get_signed_agreement().is_some()
             || context.check_timer(since + BLOCK_TIMEOUT)
                 && (!has_replacement_voted || context.check_timer(takeover_time))

@@ -10,7 +10,7 @@ use crate::message::{UserConfirmation, VoterState};
 use crate::signer::negotiation::{LocalView, Need, Negotiation};
 
 const REMEDY: &str = "Unless members with a later roster come into range, or an only voter restarts with its original \
-                      state directory, export a statement and open a new group.";
+                      state directory, run `huddle continue` in a kitty, or export a statement and open a new stall.";
 
 /// What a node knows apart from the other voters' announcements.
 pub(super) struct Situation<'a> {
@@ -21,6 +21,8 @@ pub(super) struct Situation<'a> {
     pub refusal: Option<RenewalError>,
     /// Whether the renewal waits for this device's user.
     pub is_unconfirmed: bool,
+    /// Whether the former devices of the lost voters could contradict the renewal.
+    pub is_ambiguous: bool,
     /// Whether another device of this member has the vote.
     pub is_replaced: bool,
     /// Whether this store was restored, and no quorum has vouched for it.
@@ -33,7 +35,16 @@ pub(super) fn build_notice(
     negotiation: &Negotiation,
     situation: Situation,
 ) -> Option<StoreNotice> {
-    let Situation { need, own_state, lost_sole_voter, refusal, is_unconfirmed, is_replaced, is_unverified } = situation;
+    let Situation {
+        need,
+        own_state,
+        lost_sole_voter,
+        refusal,
+        is_unconfirmed,
+        is_ambiguous,
+        is_replaced,
+        is_unverified,
+    } = situation;
     let own = own_state.filter(|own| own.height == view.height);
     let states = BTreeMap::from_iter(negotiation.iter_states(view.height).chain(own).map(|each| (each.key, each)));
     let list_names = |is_listed: &dyn Fn(&PublicKey) -> bool| {
@@ -60,14 +71,22 @@ pub(super) fn build_notice(
             let finding = format!("{refusing_names} found that a recovery could reverse final entries{own_reason}");
             ("too_few_intact_voters", format!("{cause} {finding}. {REMEDY}"))
         }
+        Need::Renewal if is_ambiguous => (
+            "too_few_intact_voters",
+            format!(
+                "{cause} Their former devices could continue the group by themselves, so a recovery here could reverse final \
+                 payments. Start one of those devices, or else run `huddle continue` in a kitty, or export a statement and \
+                 open a new stall."
+            ),
+        ),
         Need::Renewal if is_unconfirmed => {
             let others = list_names(&|key| *key != view.key && is_awaited(key));
             let ending = if others.is_empty() { others } else { format!(" {others} must confirm too.") };
             let message = format!(
                 "{cause} The devices here cannot exclude that other ones have continued the group. To recover, run \
                  `huddle confirm-device`. That states that you have used the group on no other device since it last \
-                 worked on this one, and that the former devices of {lost_names} will never run it again. If either is \
-                 false, start those devices instead: the recovery could reverse final payments.{ending}"
+                 worked on this one. If that is false, start that device instead: the recovery could reverse final \
+                 payments.{ending}"
             );
             ("device_unconfirmed", message)
         }
@@ -79,7 +98,7 @@ pub(super) fn build_notice(
             } else if !unconfirmed.is_empty() {
                 format!(
                     "{unconfirmed} must run `huddle confirm-device`. That states that they have used the group on no \
-                     other device, and that the former devices of {lost_names} will never run it again"
+                     other device"
                 )
             } else {
                 "All have answered".into()

@@ -46,7 +46,7 @@ pub enum Stage {
     Complete,
 }
 
-/// Whether a voter's user has stated that no other device of the group's voters takes part in another renewal.
+/// Whether a voter's user has stated that its key has run the group on no other device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UserConfirmation {
     /// The user was not asked.
@@ -147,6 +147,8 @@ pub(crate) enum Permission {
     /// It depends on other voters' announcements.
     Deferred,
     NeedsConfirmation,
+    /// Every voter has answered, and their support is [ambiguous](Support::Ambiguous).
+    Refused,
 }
 
 /// What one voter's state means for a given cut.
@@ -313,6 +315,11 @@ impl Negotiation {
             })
         };
 
+        let support = rosters.iter().map(|roster| assess_contributions(roster, |_| true)).min();
+        let has_all_answers = view.keys.iter().all(|key| contributions.contains_key(key));
+        if support == Some(Support::Ambiguous) && has_all_answers {
+            return Permission::Refused;
+        }
         if own.status != StoreStatus::Intact {
             let is_supported = |roster| match assess_contributions(roster, |each| each.is_committed) {
                 Support::NeedsConfirmation => {
@@ -323,12 +330,10 @@ impl Negotiation {
             return if rosters.iter().all(is_supported) { Permission::Granted } else { Permission::Deferred };
         }
         // A signature cannot be withdrawn, so an intact store gives it only if the lost ones can follow.
-        match rosters.iter().map(|roster| assess_contributions(roster, |_| true)).min() {
+        match support {
             Some(Support::Sufficient) => Permission::Granted,
             Some(Support::NeedsConfirmation) if is_confirmed => Permission::Granted,
-            Some(Support::NeedsConfirmation) if view.keys.iter().all(|key| contributions.contains_key(key)) => {
-                Permission::NeedsConfirmation
-            }
+            Some(Support::NeedsConfirmation) if has_all_answers => Permission::NeedsConfirmation,
             _ => Permission::Deferred,
         }
     }

@@ -83,6 +83,8 @@ struct NegotiationModel {
     roster: Roster,
     /// Each device's voter, and whether its store is intact.
     devices: Vec<(u8, bool)>,
+    /// The voter whose lost devices run copies of a retired store.
+    retired_voter: Option<u8>,
     max_event_count: u32,
     rule: Rule,
 }
@@ -97,11 +99,17 @@ impl NegotiationModel {
             key: PublicKey([index; 32]),
         };
         let voters = BTreeSet::from_iter(devices.iter().map(|&(voter, _)| voter)).into_iter().map(create_voter);
-        Self { roster: Roster { epoch: 0, voters: voters.collect() }, devices, max_event_count, rule: Rule::Confirming }
+        let roster = Roster { epoch: 0, voters: voters.collect() };
+        Self { roster, devices, retired_voter: None, max_event_count, rule: Rule::Confirming }
     }
 
     /// Does what the engine does in one step of device `index`, and returns its announcement.
     fn run_step(&self, network: &mut Network, index: usize) -> Message {
+        self.run_step_with_permission(network, index).0
+    }
+
+    /// Like [`Self::run_step`], and also returns the permission to sign the agreed cut, if there is one.
+    fn run_step_with_permission(&self, network: &mut Network, index: usize) -> (Message, Option<Permission>) {
         let Device { voter, salt, signer, negotiation, tips, confirmed_cut } = &mut network.devices[index];
         let salt = [*salt; 8];
         let Voter { id, key, .. } = self.roster.voters[usize::from(*voter)];
@@ -122,6 +130,7 @@ impl NegotiationModel {
         let next_voter = VoterId(self.roster.voters.len() as u32);
         let held = Cut { height: 0, tips, pending_voters: next_voter..next_voter, resumes: BTreeMap::new() };
         let (mut state, agreement) = negotiation.run_step(&view, signer, held, |_| Signature([0; 64]));
+        let mut permission = None;
         if let Some((ballot, agreement)) = agreement {
             let (cut, rosters) = (&agreement.cut, std::slice::from_ref(&self.roster));
             let cut_hash = cut.compute_hash(&GROUP);
@@ -136,7 +145,8 @@ impl NegotiationModel {
             }
             let is_unchecked =
                 self.rule == Rule::AnyIntactVoter || self.rule == Rule::LostStoresFirst && view.resume.is_some();
-            if is_unchecked || check_permission(*confirmed_cut) == Permission::Granted {
+            permission = Some(check_permission(*confirmed_cut));
+            if is_unchecked || permission == Some(Permission::Granted) {
                 network.signers.entry(codec::encode(cut)).or_default().insert(*voter);
                 signer.sign_agreement(&GROUP, ballot, agreement, &key, &[id]);
             }
@@ -148,20 +158,24 @@ impl NegotiationModel {
         if confirmed_cut.is_some_and(|hash| state.claim == Claim::Vouched(hash)) {
             state.confirmation = UserConfirmation::Given;
         }
-        (state, signed.map(|(ballot, agreement)| (ballot, agreement.clone())))
+        ((state, signed.map(|(ballot, agreement)| (ballot, agreement.clone()))), permission)
     }
 
-    /// Returns whether the devices with `indices`, once connected, all sign one cut or leave a quorum free to vote.
+    /// Returns whether the devices with `indices`, once connected, all sign one cut, leave a quorum free to vote, or all refuse
+    /// a cut that their former devices could contradict.
     fn can_finish(&self, mut network: Network, indices: &[usize]) -> bool {
         network.devices.iter_mut().for_each(|device| device.tips.clone_from(&network.tips));
         (0..MAX_EXCHANGE_COUNT).any(|exchange| {
+            let mut refusal_count = 0;
             for &index in indices {
-                let message = self.run_step(&mut network, index);
+                let (message, permission) = self.run_step_with_permission(&mut network, index);
+                refusal_count += usize::from(permission == Some(Permission::Refused));
                 indices.iter().for_each(|&receiver| _ = network.devices[receiver].receive_message(&message));
             }
             let devices = indices.iter().map(|&index| &network.devices[index]);
             let cuts = Vec::from_iter(devices.clone().map(|device| Some(&device.signer.get_signed_agreement()?.1.cut)));
             cuts.iter().all(|cut| cut.is_some() && *cut == cuts[0])
+                || exchange > 1 && refusal_count == indices.len()
                 || exchange > 1 && devices.filter(|device| device.can_sign_event()).count() >= self.roster.get_quorum()
         })
     }
@@ -216,6 +230,9 @@ impl Model for NegotiationModel {
         let create_signer = |voter: u8, is_intact: bool| {
             let mut signer = Signer::new(0, is_intact.then_some(VoterId(0)));
             signer.record_held_voter(VoterId(voter.into()), || (0, Hash::ZERO));
+            if !is_intact && self.retired_voter == Some(voter) {
+                signer.mark_retired(vec![VoterId(voter.into())]);
+            }
             signer
         };
         let devices = (0..).zip(&self.devices).map(|(salt, &(voter, is_intact))| Device {
@@ -346,7 +363,9 @@ fn check_random_paths(model: &NegotiationModel, path_count: u64) {
 #[test]
 fn three_voters_finish_with_late_events_or_two_restored_devices_of_one_key() {
     for (intact_voters, lost_voters) in [(&[0, 1][..], &[2][..]), (&[0, 1], &[2, 2]), (&[0], &[1, 2, 2])] {
-        check_random_paths(&NegotiationModel::new(intact_voters, lost_voters, 2), 600);
+        // Two lost stores of three are renewed only if one of them is retired.
+        let model = NegotiationModel { retired_voter: Some(1), ..NegotiationModel::new(intact_voters, lost_voters, 2) };
+        check_random_paths(&model, 600);
     }
 }
 
@@ -424,6 +443,7 @@ fn no_two_sets_of_devices_vouch_without_a_confirmation() {
             let counts = count_runs(voter_count, rule, run_count);
             println!("{voter_count} voters, {rule:?}: {counts:?}");
             assert!(counts.unconfirmed_count > 0 && counts.violation_count == 0, "{voter_count}, {rule:?}: {counts:?}");
+            assert_eq!(counts.reversal_count, 0, "bug 103: {voter_count}, {rule:?}");
         }
     }
 }

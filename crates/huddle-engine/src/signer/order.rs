@@ -24,12 +24,11 @@ impl Signer {
         context.ledger.prepare_resume(VoterId::write_tag(context.rng.random(), tag))
     }
 
-    /// Records that this run has created `operation` with a random salt. Whatever is ordered after it is newer than this
-    /// moment, and than any other run of this key.
+    /// Records that this store has created `operation` with a random salt. Whatever is ordered after it is newer than any
+    /// other store of this key.
     pub fn register_salted_entry(&mut self, context: &mut Context, operation: &Operation) {
         self.select_voter_tag(VoterId::read_tag(context.rng.random()));
         self.record_salted_entry(hash_entry(operation));
-        context.push_effect(Effect::SaltedEntry(operation.clone()));
     }
 
     /// Records that this account's `operation` is ordered at `position`.

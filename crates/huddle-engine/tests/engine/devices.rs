@@ -217,10 +217,21 @@ impl Network {
     /// Asserts that device `index` asks its user before it vouches, and that nothing becomes final meanwhile.
     #[track_caller]
     fn assert_device_unconfirmed(&mut self, index: usize) {
+        self.assert_stopped_with_notice(index, "device_unconfirmed");
+    }
+
+    /// Asserts that device `index` does not vouch, because the former devices of the lost voters could outweigh it.
+    #[track_caller]
+    fn assert_renewal_refused(&mut self, index: usize) {
+        self.assert_stopped_with_notice(index, "too_few_intact_voters");
+    }
+
+    #[track_caller]
+    fn assert_stopped_with_notice(&mut self, index: usize, code: &str) {
         let id = self.submit_transfer(0, "unconfirmed", 1, 1);
         self.run_for(Duration::from_secs(30));
         assert_eq!(self.devices[0].engine.get_submission(&id).unwrap().state, SubmissionState::Pending);
-        assert_eq!(self.get_notice_code(index).as_deref(), Some("device_unconfirmed"));
+        assert_eq!(self.get_notice_code(index).as_deref(), Some(code));
     }
 
     /// Runs a group of two whose founder has moved, until the founder has both signatures and the other voter only its own.
@@ -340,9 +351,10 @@ fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replace
     network.assert_device_unconfirmed(1);
 }
 
-/// Returns three voters, of which the last has moved. Only the founder has heard every endorsement, and has signed.
+/// Returns three voters, of which the last has retired and moved. Only the founder has heard every endorsement, and has signed.
 fn sign_cut_on_founder_only() -> Network {
     let mut network = form_idle_group(3);
+    network.devices[2].engine.retire_store(network.now).unwrap();
     network.replace_device(2, network.copy_store(2));
     while network.get_notice_code(0).is_none() {
         network.run_for(STEP);
@@ -419,7 +431,7 @@ fn old_device_does_not_vouch_for_backups_on_new_devices_after_the_other_voters_v
         for (index, disk) in backups.into_iter().chain(old_devices).chain(bystander.map(|disk| (2, disk))) {
             network.replace_device(index, disk);
         }
-        network.assert_device_unconfirmed(0);
+        network.assert_renewal_refused(0);
     }
 }
 
@@ -427,6 +439,9 @@ fn old_device_does_not_vouch_for_backups_on_new_devices_after_the_other_voters_v
 fn renewal_below_the_threshold_waits_for_each_intact_voter_and_names_those_that_must_confirm() {
     for (member_count, intact_count) in [(2, 1), (3, 1), (5, 3), (6, 3)] {
         let mut network = form_idle_group(member_count);
+        if member_count % 3 == 0 {
+            network.devices[intact_count].engine.retire_store(network.now).unwrap();
+        }
         (intact_count..member_count).for_each(|index| _ = network.replace_device(index, network.copy_store(index)));
         for index in 0..intact_count {
             network.assert_device_unconfirmed(index);
@@ -556,6 +571,11 @@ fn counter_without_an_event_does_not_let_the_old_device_vouch_for_a_later_voter_
 /// of a later member if `has_newcomer`, or else the founder's other one.
 fn reverse_payment(member_count: usize, has_newcomer: bool) -> (Network, Disk) {
     let mut network = form_idle_group(member_count);
+    // Of three voters, a user is asked only beside a retired store.
+    if member_count == 3 {
+        network.devices[2].engine.retire_store(network.now).unwrap();
+        network.replace_device(2, network.copy_store(2));
+    }
     let backups = Vec::from_iter((1..member_count).map(|index| (index, network.copy_store(index))));
     let old_device = network.move_member(0);
     network.complete_transfer(0, "rent", 1, 40);

@@ -306,6 +306,7 @@ fn intact_stores_alone_suffice_if_any_two_such_sets_share_an_honest_voter() {
         for lost_count in 0..=voter_count {
             let expected = match lost_count {
                 _ if lost_count <= max_unconfirmed_count => Support::Sufficient,
+                _ if lost_count <= max_lost_count && [3, 6, 9].contains(&voter_count) => Support::Ambiguous,
                 _ if lost_count <= max_lost_count => Support::NeedsConfirmation,
                 _ => Support::Insufficient,
             };
@@ -314,6 +315,21 @@ fn intact_stores_alone_suffice_if_any_two_such_sets_share_an_honest_voter() {
                 expected,
                 "{lost_count} of {voter_count}"
             );
+        }
+    }
+}
+
+/// Bug 103. Each honest voter's weights in two renewals add up to 2, and a dishonest voter has the weight 2 in both.
+#[test]
+fn no_renewal_that_a_user_may_confirm_leaves_enough_weight_for_an_unconfirmed_one() {
+    for voter_count in 2..36_usize {
+        for (retired_count, lost_count) in (0..voter_count).flat_map(|a| (0..voter_count - a).map(move |b| (a, b))) {
+            let intact_count = voter_count - retired_count - lost_count;
+            if assess_counts([intact_count, 0, retired_count, lost_count]) == Support::NeedsConfirmation {
+                let dishonest_count = (voter_count - 1) / 3;
+                let other_weight = 2 * lost_count + retired_count + 2 * dishonest_count;
+                assert!(other_weight <= voter_count + dishonest_count, "{lost_count} lost of {voter_count}");
+            }
         }
     }
 }

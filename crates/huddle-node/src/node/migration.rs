@@ -21,8 +21,7 @@ impl Node {
     }
 
     /// Confirms, in the groups that show `device_unconfirmed`, that this member has used them on no other device since they
-    /// last worked on this one, and that the lost voters' former devices will never run them again. It has no effect on
-    /// other groups. A false confirmation can reverse payments.
+    /// last worked on this one. It has no effect on other groups. A false confirmation can reverse payments.
     ///
     /// A [retired](Self::retire_device) device answers the operator again.
     pub fn confirm_device(&self) -> Result<()> {

@@ -1,0 +1,124 @@
+//! Renewals that a fault interrupts or that a user must confirm, and retirements that would need an impossible one.
+
+use std::time::Duration;
+
+use huddle_engine::SubmissionState;
+use huddle_node::Node;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::TIMEOUT;
+use super::rosters::{KITTY, STEP_INTERVAL, create_kitty, create_kitty_with_latency};
+use crate::disk;
+use crate::world::{DeviceId, User, UserId, World};
+
+impl World {
+    /// Continues `user` on a new device with a copy of its data directory. Returns the old device, which is off.
+    fn move_user(&mut self, user: UserId) -> DeviceId {
+        let (old_device, device) = (self.users[user].device, self.add_device(user));
+        self.stop_device(old_device);
+        disk::copy_data_directory(&self.devices[old_device].directory, &self.devices[device].directory);
+        self.users[user].device = device;
+        self.start_device(device, None);
+        old_device
+    }
+
+    fn get_notice_code(&self, user: UserId) -> Option<String> {
+        self.get_kitty_status(user).store_notice.map(|notice| notice.code)
+    }
+
+    /// Returns the position of a new payment of `payer`, if that is applied within `timeout`.
+    fn try_payment(&mut self, payer: UserId, payee: UserId, timeout: Duration) -> Option<u64> {
+        let id = self.submit_payment(payer, payee).parse().unwrap();
+        let get_view = |world: &Self| world.run_on_group(payer, KITTY, |group| group.get_submission(&id));
+        self.wait_until(timeout, |world| get_view(world).state == SubmissionState::Applied);
+        get_view(self).position
+    }
+}
+
+/// Kills or pauses `user` at `delay` after users 3 and 4 of five have restored backups. Returns `None` if the others cannot
+/// pay without it, and otherwise whether the first state that it then calls current holds their payment.
+fn interrupt_renewal(user: UserId, is_pause: bool, delay: Duration) -> Option<bool> {
+    let mut world = create_kitty_with_latency(0, 5, 200.0);
+    [3, 4].into_iter().for_each(|lost| world.save_backup(lost));
+    (0..2).for_each(|_| _ = world.try_payment(0, 1, TIMEOUT).unwrap());
+    world.restore_backup(3);
+    world.move_user(4);
+    world.advance_time(delay);
+    let device = world.users[user].device;
+    match is_pause {
+        true => world.pause_device(user),
+        false => world.stop_device(device),
+    }
+    world.advance_time(STEP_INTERVAL);
+    let position = world.try_payment(0, user, STEP_INTERVAL)?;
+    match is_pause {
+        true => world.resume_device(user),
+        false => world.start_device(device, None),
+    }
+    let deadline = world.scheduler.get_time() + TIMEOUT;
+    while !world.get_kitty_status(user).is_current {
+        assert!(world.scheduler.get_time() < deadline, "user{user} does not become current");
+        world.advance_time(Duration::from_millis(10));
+    }
+    Some(world.get_kitty_status(user).log_head.length > position)
+}
+
+/// Bug 2405.
+#[test]
+fn voter_that_stops_at_any_stage_of_a_renewal_calls_no_old_state_current() {
+    for (user, is_pause) in [(3, false), (3, true), (2, false), (2, true)] {
+        let run_case =
+            |step: u64| Some((step, interrupt_renewal(user, is_pause, Duration::from_millis(2000 + 100 * step))?));
+        let results: Vec<_> = (0..32).into_par_iter().filter_map(run_case).collect();
+        assert!((1..32).contains(&results.len()), "the delays must span the end of the renewal: {results:?}");
+        assert!(results.iter().all(|&(_, is_complete)| is_complete), "user{user}, is_pause {is_pause}: {results:?}");
+    }
+}
+
+/// Bug 103. The confirmation is true, and the old devices could renew the roster with a backup of the confirming member.
+#[test]
+fn no_user_is_asked_to_confirm_a_renewal_that_the_old_devices_could_contradict() {
+    for (voter_count, intact_count) in [(3, 1), (6, 3)] {
+        let mut world = create_kitty(0, voter_count);
+        let old_devices = Vec::from_iter((intact_count..voter_count).map(|user| (user, world.move_user(user))));
+        world.advance_time(3 * STEP_INTERVAL);
+        (0..voter_count).for_each(|user| world.run_on_node(user, Node::confirm_device));
+        assert_eq!(world.try_payment(0, 1, 3 * STEP_INTERVAL), None, "{voter_count} voters");
+        for user in 0..voter_count {
+            assert_eq!(world.get_notice_code(user).as_deref(), Some("too_few_intact_voters"), "user{user}");
+        }
+
+        let (user, old_device) = old_devices[0];
+        world.stop_device(world.users[user].device);
+        world.users[user].device = old_device;
+        world.start_device(old_device, None);
+        assert!(world.try_payment(0, 1, TIMEOUT).is_some(), "{voter_count} voters with one old device");
+    }
+}
+
+/// Bug 2605.
+#[test]
+fn replaced_device_that_returns_from_out_of_range_pays_and_leaves_the_vote_to_its_replacement() {
+    for (voter_count, is_restart) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut world = create_kitty(0, voter_count);
+        let (old_user, old_device) = (world.users.len(), world.move_user(1));
+        world.advance_time(STEP_INTERVAL);
+        world.run_on_node(0, Node::confirm_device);
+        world.try_payment(1, 0, TIMEOUT).unwrap();
+        world.users.push(User { device: old_device, tickets: Vec::new(), ..world.users[1] });
+        world.start_device(old_device, None);
+        world.advance_time(2 * STEP_INTERVAL);
+        assert_eq!(world.get_notice_code(old_user).as_deref(), Some("store_replaced"));
+
+        let epoch = world.get_kitty_status(0).epoch;
+        world.set_partition(&[old_user], Some(1));
+        match is_restart {
+            true => world.restart_device(old_user),
+            false => _ = world.submit_payment(old_user, 0),
+        }
+        world.advance_time(2 * STEP_INTERVAL);
+        world.set_partition(&[old_user], None);
+        assert!(world.try_payment(old_user, 0, TIMEOUT).is_some(), "{voter_count} voters, is_restart {is_restart}");
+        assert_eq!(world.get_kitty_status(0).epoch, epoch, "{voter_count} voters, is_restart {is_restart}");
+    }
+}
