@@ -14,7 +14,7 @@ use huddle_types::{Hash, MemoizingVerifier};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::files::{lock_parent_directory, read_file, write_file};
+use super::files::{OutputFile, lock_parent_directory, read_file, write_file};
 use super::output::build_error;
 
 const CSV_EXPORT_PREFIX: &str = "\u{feff}position,time,kind,account,";
@@ -101,6 +101,15 @@ fn check_proof_replaceable(path: &Path, content: &str, verifier: &MemoizingVerif
     }
 }
 
+/// Copies the file at `path` to a name beside it that has its hash, and returns that path.
+fn keep_copy(path: &Path, extension: &str) -> Result<PathBuf> {
+    let content = read_file(path)?;
+    let suffix = hex::encode(&Hash::compute("huddle/replaced-receipt", &content).0[..8]);
+    let copy_path = path.with_extension(format!("{suffix}.{extension}"));
+    write_file(&copy_path, content)?;
+    Ok(copy_path)
+}
+
 /// Writes the proof `content`, unless `path` holds a file of another kind or a statement that it does not continue. A
 /// replaced receipt or attestation that it does not cover is kept at the returned path.
 pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
@@ -114,12 +123,8 @@ pub fn write_proof_file_with_verifier(
     verifier: &MemoizingVerifier,
 ) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory(path);
-    let mut copy_path = None;
-    if path.is_file() && check_proof_replaceable(path, content, verifier)? {
-        let old_content = read_file(path)?;
-        let suffix = hex::encode(&Hash::compute("huddle/replaced-receipt", &old_content).0[..8]);
-        write_file(copy_path.insert(path.with_extension(format!("{suffix}.json"))), old_content)?;
-    }
+    let needs_copy = path.is_file() && check_proof_replaceable(path, content, verifier)?;
+    let copy_path = needs_copy.then(|| keep_copy(path, "json")).transpose()?;
     write_file(path, content)?;
     Ok(copy_path)
 }
@@ -175,24 +180,35 @@ fn is_start_of(path: &Path, new_path: &Path) -> Result<bool> {
     Ok(true)
 }
 
-/// Fails unless the export at `new_path` has each byte of the file at `path`, or each of its columns and entries.
-pub fn check_export_replaceable(path: &Path, new_path: &Path) -> Result<()> {
-    if !path.is_file() || is_start_of(path, new_path)? {
-        return Ok(());
-    }
-    let other_kind_error = || build_refusal(path, "a file that is not an unedited export in this format");
-    ensure!(has_prefix(path, &EXPORT_PREFIXES)?, other_kind_error());
-    let (old_header, old_entries) = read_export(path).map_err(|_| other_kind_error())?;
-    let (new_header, new_entries) = read_export(new_path)?;
-    let has_columns = |(old, new): (csv::StringRecord, csv::StringRecord)| old.iter().eq(new.iter().take(old.len()));
-    let is_same_format = old_header.is_some() == new_header.is_some();
-    ensure!(is_same_format && old_header.zip(new_header).is_none_or(has_columns), other_kind_error());
+/// Returns whether `new` is in the format of `old`, and has each of its columns and entries.
+fn covers_export((new_header, new_entries): &Export, (old_header, old_entries): &Export) -> bool {
+    let has_columns = match (new_header, old_header) {
+        (Some(new), Some(old)) => old.iter().eq(new.iter().take(old.len())),
+        (new, old) => new == old,
+    };
     let is_same = |(old, new): (&Option<String>, &Option<String>)| old.is_none() || new.is_none() || old == new;
-    for (position, old) in old_entries {
-        let is_covered = new_entries.get(&position).is_some_and(|new| old.iter().zip(new).all(is_same));
-        ensure!(is_covered, build_refusal(path, &format!("an export whose entry {position} the new one lacks")));
+    let has_entry = |(position, old): (_, &[_; 5])| {
+        new_entries.get(position).is_some_and(|new: &[_; 5]| old.iter().zip(new).all(is_same))
+    };
+    has_columns && old_entries.iter().all(has_entry)
+}
+
+/// Commits the export in `file` to `path`. Another export there that it does not cover is kept at the returned path. It
+/// fails instead if that export has each of its entries, or unless the node `is_current`.
+pub fn commit_export(path: &Path, file: OutputFile, is_current: bool) -> Result<Option<PathBuf>> {
+    let (_lock, mut copy_path) = (lock_parent_directory(path), None);
+    if path.is_file() && !is_start_of(path, file.get_temporary_path())? {
+        ensure!(has_prefix(path, &EXPORT_PREFIXES)?, build_refusal(path, "a file that is not an export"));
+        // An edited export may not parse.
+        let (old, new) = (read_export(path).ok(), read_export(file.get_temporary_path())?);
+        if !old.as_ref().is_some_and(|old| covers_export(&new, old)) {
+            let is_part = old.is_some_and(|old| covers_export(&old, &new));
+            ensure!(is_current && !is_part, build_refusal(path, "an export with content that the new one lacks"));
+            copy_path = Some(keep_copy(path, if has_prefix(path, &[CSV_EXPORT_PREFIX])? { "csv" } else { "json" })?);
+        }
     }
-    Ok(())
+    file.commit()?;
+    Ok(copy_path)
 }
 
 #[cfg(test)]

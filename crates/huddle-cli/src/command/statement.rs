@@ -13,13 +13,13 @@ use serde_json::json;
 
 use super::context::{Context, GroupContext};
 use super::debts::describe_debts;
-use super::files::{OutputFile, lock_parent_directory};
+use super::files::OutputFile;
 use super::format::{format_account, format_label, format_table};
 use super::history::NOT_CURRENT_NOTICE;
 use super::kitty::{UNPAID_TITLE, format_requests};
 use super::output::build_error;
 use super::query::fetch_balance;
-use super::saved_files::{check_export_replaceable, write_proof_file};
+use super::saved_files::{commit_export, write_proof_file};
 use super::submission::{SubmitOptions, TimeoutOption};
 
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
@@ -230,10 +230,10 @@ impl ExportCommand {
         if !is_current {
             eprintln!("{NOT_CURRENT_NOTICE}");
         }
-        if let Some((file, path)) = file.zip(self.output_file.as_ref()) {
-            let _lock = lock_parent_directory(path);
-            check_export_replaceable(path, file.get_temporary_path())?;
-            file.commit()?;
+        if let Some((file, path)) = file.zip(self.output_file.as_ref())
+            && let Some(copy_path) = commit_export(path, file, is_current)?
+        {
+            eprintln!("The replaced export has other content, and is now {}.", copy_path.display());
         }
         if let Some(path) = self.output_file.filter(|_| context.output.is_json) {
             context.output.print_value(&json!({ "path": path.to_string_lossy(), "is_current": is_current }), "")?;

@@ -126,6 +126,9 @@ async fn list_proofs(context: &Context, output_directory: Option<&Path>) -> Resu
 async fn save_evidence(context: &Context, output_directory: &Path, all_receipts: bool) -> Result<()> {
     let statements =
         context.connect_node()?.list_ticket_evidence(EvidenceQuery { closing_only: false, all_receipts }).await?;
+    for group in context.connect_node()?.list_groups().await?.unavailable.iter().filter(|_| all_receipts) {
+        eprintln!("warning: no receipt of group {} is saved: {}", group.group_id, group.message);
+    }
     create_directory(output_directory)?;
     for evidence in &statements {
         let file_name = build_hashed_file_name(&format!("returned-{}", evidence.group_id), &evidence.file);

@@ -53,6 +53,7 @@ struct Export {
     query: ExportQuery,
     currency: Currency,
     own_key: PublicKey,
+    holds_takings: bool,
     is_current: bool,
     /// The positions that are not exported yet.
     positions: std::ops::Range<u64>,
@@ -80,7 +81,8 @@ impl Export {
             group.read_known_history(PageQuery { cursor: 0, limit: 1, is_descending: false })?;
         }
         let end = if query.scope == Scope::Own { group.get_history_end()? } else { status.log_head.length };
-        Ok(Self { group, query, currency, own_key: status.key, is_current, positions: 0..end })
+        let holds_takings = status.stall.is_some_and(|stall| stall.till == status.key);
+        Ok(Self { group, query, currency, own_key: status.key, holds_takings, is_current, positions: 0..end })
     }
 
     fn encode_next_page(&mut self) -> huddle_node::Result<Option<Vec<u8>>> {
@@ -131,12 +133,17 @@ impl Export {
             let is_own = label.as_ref().is_some_and(|label| label.key == Some(self.own_key));
             entry.amount.filter(|_| is_own).map_or(0, i128::from)
         };
-        let is_visit_purchase = entry.submission_id.is_some()
-            && entry.account.as_ref().is_some_and(|label| label.id == AccountLabel::NO_ACCOUNT);
+        let has_no_account =
+            |label: &Option<AccountLabel>| label.as_ref().is_some_and(|label| label.id == AccountLabel::NO_ACCOUNT);
+        let is_visit_purchase = entry.submission_id.is_some() && has_no_account(&entry.account);
         match (entry.kind, entry.result) {
             // A purchase without an account has no entries for its refunds.
             (EntryKind::Transfer, EntryResult::Applied) if is_visit_purchase => {
                 i128::from(entry.refunded_amount.unwrap_or(0)) - get_own_amount(&entry.account)
+            }
+            // The takings pay such a refund, whichever staff device submits it.
+            (EntryKind::Transfer, EntryResult::Applied) if has_no_account(&entry.counterparty) => {
+                -entry.amount.filter(|_| self.holds_takings).map_or(0, i128::from)
             }
             (EntryKind::Funded, _) => get_own_amount(&entry.account),
             (EntryKind::Returned, _) => -get_own_amount(&entry.account),

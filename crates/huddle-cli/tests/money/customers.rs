@@ -337,8 +337,32 @@ async fn receipts_pay_a_lost_tills_sale_to_a_customer_with_a_ledger() {
     let customer = start_customer(&festival.network, "Ada", &festival.ticket["ticket"]).await;
     customer.run_line(format!("buy {code} 30")).await;
     festival.till.process.kill().await.unwrap();
+    let distant = festival.operator.open_stall_with_ledger(&Network::start().await, "Beer", "Bea").await;
+    customer.run_line(format!("join {} --no-wait", distant.code)).await;
     let directory = festival.operator.get_path("statements");
     customer.run_line(format!("ticket evidence --all-receipts --output {}", directory.display())).await;
     let report = festival.run_settle("--json").await.expect_json(3);
     assert_eq!(crate::operator_files::get_totals(&report)[0], 3000);
+}
+
+#[tokio::test]
+async fn each_staff_devices_export_sums_to_its_balance_after_refunds_by_any_of_them() {
+    let festival = crate::operator_files::Festival::start().await;
+    let (till, sam) = (&festival.till, &festival.network.start_phone("Sam").await);
+    sam.run_line(format!("join {} --name Sam", till.run_text(&["invite"]).await)).await;
+    let customer = start_customer(&festival.network, "Ada", &festival.ticket["ticket"]).await;
+    let position = customer.run_line(festival.format_purchase("10").await).await["position"].as_u64().unwrap();
+    sam.wait_for_status(|status| status.log_head.length > position).await;
+    sam.run_line(format!("refund {position} 4")).await;
+    let last_position = till.run_line(format!("refund {position} 1")).await["position"].as_u64().unwrap();
+    sam.wait_for_status(|status| status.log_head.length > last_position && status.missing_entry_count == 0).await;
+    for (phone, expected, scope) in [(till, 500, ""), (till, 500, "--all"), (sam, 0, ""), (sam, 0, "--all")] {
+        let name = format!("{}{scope}.csv", phone.name);
+        phone
+            .run_line(format!("export {scope} --format csv --output {}", festival.operator.get_path(&name).display()))
+            .await;
+        let changes =
+            festival.operator.read_csv(&name).into_iter().map(|row| crate::support::parse_cents(&row["own_change"]));
+        assert_eq!(changes.sum::<i64>(), expected, "{name}");
+    }
 }

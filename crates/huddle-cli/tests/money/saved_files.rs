@@ -35,6 +35,15 @@ async fn output_replaces_only_an_empty_file_or_one_of_its_kind() {
     }
 }
 
+/// Asserts that `command` replaces the file `name`, and that another file then has its content.
+async fn assert_is_kept(operator: &Operator, name: &str, command: impl Future) {
+    let expected = std::fs::read(operator.get_path(name)).unwrap();
+    command.await;
+    assert_ne!(std::fs::read(operator.get_path(name)).unwrap(), expected);
+    let mut paths = operator.get_path("").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    assert!(paths.any(|path| std::fs::read(path).is_ok_and(|content| content == expected)), "{name}");
+}
+
 #[tokio::test]
 async fn export_replaces_only_an_export_whose_entries_it_has() {
     let (operator, network) = (Operator::create().await, crate::common::Network::start().await);
@@ -42,7 +51,7 @@ async fn export_replaces_only_an_export_whose_entries_it_has() {
     for format in ["csv", "json"] {
         let line = format!("export --format {format} --output {}", operator.get_path(format).display());
         ann.run_line(&line).await;
-        assert_eq!(cy.expect_rejection(&line).await, "file_exists");
+        assert_is_kept(&operator, format, cy.run_line(&line)).await;
         ann.run_line("deposit 1").await;
         ann.run_line(format!("{line} --all")).await;
         assert_eq!(ann.expect_rejection(&line).await, "file_exists");
@@ -172,9 +181,9 @@ async fn export_keeps_an_edited_export_and_that_of_a_similar_group() {
         let line = format!("export --format {format} --output {} --group", operator.get_path(format).display());
         operator.write_file(format, "");
         ann.run_line(format!("{line} Camp")).await;
-        assert_eq!(ann.expect_rejection(format!("{line} Other")).await, "file_exists");
+        assert_is_kept(&operator, format, ann.run_line(format!("{line} Other"))).await;
         operator.write_file(format, std::fs::read_to_string(operator.get_path(format)).unwrap().replace(old, new));
-        assert_eq!(ann.expect_rejection(format!("{line} Camp")).await, "file_exists", "{new}");
+        assert_is_kept(&operator, format, ann.run_line(format!("{line} Camp"))).await;
     }
 }
 

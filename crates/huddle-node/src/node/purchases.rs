@@ -1,8 +1,7 @@
 //! The calls of a customer: pay a stall's code, and read the purchases, the balance and the next action.
 
 use huddle_engine::{
-    CustomerSummary, Engine, Error as EngineError, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView,
-    check_customer_code,
+    CustomerSummary, Engine, PurchasePage, Request, ScannedCode, SubmissionId, SubmissionView, check_customer_code,
 };
 use huddle_ledger::{Proof, mark_ticket_evidence};
 use huddle_types::{CustomerCode, GroupId, SaleReceipt};
@@ -163,15 +162,11 @@ impl Node {
         };
         let mut files = Vec::from_iter(self.list_sale_receipts(is_returned_only)?.into_iter().map(export_receipt));
         for group in self.list_groups().iter().filter(|group| !is_returned_only && !group.is_visit()) {
-            let status = group.get_status()?;
-            if !status.is_customer && !status.settings.can_ticket_holders_vote {
-                continue;
-            }
-            match group.update(Engine::export_statement) {
-                Ok(view) => files.push((group.get_id(), mark_ticket_evidence(&view.file).unwrap_or(view.file))),
-                // The store has no ledger, and so no final purchase.
-                Err(Error::Engine(EngineError::NotCaughtUp)) => {}
-                Err(error) => return Err(error),
+            // A store that does not open is listed as unavailable, and must not withhold the other files.
+            let Ok(status) = group.get_status() else { continue };
+            if status.log_head.length > 0 && (status.is_customer || status.settings.can_ticket_holders_vote) {
+                let file = group.update(Engine::export_statement)?.file;
+                files.push((group.get_id(), mark_ticket_evidence(&file).unwrap_or(file)));
             }
         }
         Ok(files)
