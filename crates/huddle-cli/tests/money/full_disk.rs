@@ -183,3 +183,31 @@ async fn tickets_are_listed_but_not_changed_while_the_state_directory_is_full() 
     ada.run_json(&["ticket", "add", &ticket]).await;
     assert_eq!(list_values().await, [5000, 5000]);
 }
+
+/// Bug 2139. A start on a full disk reuses their blocks, which only a sync allocates before a power loss. Needs `strace`.
+#[tokio::test]
+async fn endpoint_files_are_synced_before_they_are_published() {
+    let network = Network::start().await;
+    let [data_path, trace_path] = ["Ann", "trace"].map(|name| network.directory.path().join(name));
+    let mut command = Command::new("strace");
+    command.args(["-f", "-y", "--trace=fsync,/^rename", "-o"]).arg(&trace_path).arg(crate::common::PROGRAM);
+    command.args(["node", "--supervised", "--transport", &network.get_transport(), "--data-dir"]).arg(&data_path);
+    command.arg("--state-dir").arg(data_path.with_extension("state"));
+    let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    run_with_timeout(process.stdout.as_mut().unwrap().read_u8()).await.unwrap();
+    assert!(run_with_timeout(process.wait_with_output()).await.unwrap().status.success());
+    let trace = std::fs::read_to_string(trace_path).unwrap();
+    for name in ["api-url", "api-token"] {
+        let is_publication = |line: &&str| line.contains("/.tmp") && line.contains(&format!("/{name}\""));
+        let rename = trace.lines().find(is_publication).expect("the file is published by a rename");
+        let temporary_name = rename
+            .split(['/', '"'])
+            .find(|part| part.starts_with(".tmp") && rename.contains(&format!("{part}\"")))
+            .unwrap();
+        let mut earlier_lines = trace.lines().take_while(|line| *line != rename);
+        assert!(
+            earlier_lines.any(|line| line.contains("fsync(") && line.contains(&format!("/{temporary_name}>"))),
+            "{name}:\n{trace}"
+        );
+    }
+}

@@ -217,6 +217,20 @@ async fn archive_from_another_device_refuses_chosen_ids_at_its_vendors_new_stall
     assert_eq!(sam.run_json(&["groups"]).await["unsynced"], Value::Null);
 }
 
+/// Bug 2134.
+#[tokio::test]
+async fn moved_archive_is_recorded_although_its_first_start_cannot_write() {
+    let fixture = Fixture::unpack(&["v4.1"]).await;
+    let root = fixture.0.directory.path();
+    let state_path = root.join("Cat.state").read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_dir_all(&state_path).unwrap();
+    let store_paths = [state_path.join("device.redb"), root.join("Cat/device-export.redb")];
+    store_paths.iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
+    fixture.0.start_phone("Cat").await.process.kill().await.unwrap();
+    store_paths.iter().for_each(|path| std::fs::remove_dir(path).unwrap());
+    assert!(fixture.0.start_phone("Cat").await.run_json(&["groups"]).await["unsynced"].is_array());
+}
+
 /// Bug 1422. Release 0.1 had no counters, so only the user knows whether the directory is a backup.
 #[tokio::test]
 async fn archive_of_format_2_refuses_chosen_ids_in_the_next_group_until_the_upgrade_is_confirmed() {

@@ -338,6 +338,13 @@ impl Till {
         });
     }
 
+    /// Forgets the request of `item`, which this voter has not carried, so that its customer sends it again.
+    pub fn remove_request(&mut self, ledger: &Ledger, item: &Item) {
+        if let Item::Sale(request) = item {
+            self.pending.remove(&request.terms.compute_sale_id(ledger.group()));
+        }
+    }
+
     /// Returns when the next share is due. It needs a commit first unless [`Context::is_durable`].
     pub fn get_share_time(&self) -> Option<Instant> {
         self.shares.get_due_time()

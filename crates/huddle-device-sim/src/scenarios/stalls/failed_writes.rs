@@ -178,3 +178,38 @@ fn imported_key_is_recognized_after_a_crash_at_any_sync_of_its_first_start() {
         assert_eq!(error.get_code(), expected, "crash at sync {crash_countdown}");
     }
 }
+
+/// Bug 2136.
+#[test]
+fn refund_that_a_copy_has_fetched_is_credited_after_the_merge() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    let customer = world.add_customer();
+    world.pay_printed_code(customer, "first").unwrap();
+    let position = world.wait_for_submission(customer, STALL, "first").position.unwrap();
+    let (device, copy) = (world.users[customer].device, world.add_device(customer));
+    disk::copy_data_directory(&world.devices[device].directory, &world.devices[copy].directory);
+    world.pay_printed_code(customer, "second").unwrap();
+    world.wait_for_submission(customer, STALL, "second");
+    world.stop_device(device);
+    world.submit_request(
+        TILL,
+        STALL,
+        "refund",
+        Request::Refund { position, amount: Some(40), reference: String::new() },
+    );
+    world.wait_for_submission(TILL, STALL, "refund");
+    world.users[customer].device = copy;
+    world.start_device(copy, None);
+    world.run_on_group(customer, STALL, Group::wake);
+    world.advance_time(TIMEOUT);
+    world.stop_device(copy);
+    disk::copy_data_directory(&world.devices[copy].directory, &world.devices[device].directory);
+    world.users[customer].device = device;
+    for _ in 0..2 {
+        world.restart_device(customer);
+        assert_eq!(
+            world.run_on_node(customer, |node| Ok(node.list_tickets()))[0].get_remaining_value(),
+            1000 - 200 + 40
+        );
+    }
+}
