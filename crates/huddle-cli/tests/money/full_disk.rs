@@ -198,16 +198,10 @@ async fn endpoint_files_are_synced_before_they_are_published() {
     assert!(run_with_timeout(process.wait_with_output()).await.unwrap().status.success());
     let trace = std::fs::read_to_string(trace_path).unwrap();
     for name in ["api-url", "api-token"] {
-        let is_publication = |line: &&str| line.contains("/.tmp") && line.contains(&format!("/{name}\""));
-        let rename = trace.lines().find(is_publication).expect("the file is published by a rename");
-        let temporary_name = rename
-            .split(['/', '"'])
-            .find(|part| part.starts_with(".tmp") && rename.contains(&format!("{part}\"")))
-            .unwrap();
-        let mut earlier_lines = trace.lines().take_while(|line| *line != rename);
-        assert!(
-            earlier_lines.any(|line| line.contains("fsync(") && line.contains(&format!("/{temporary_name}>"))),
-            "{name}:\n{trace}"
-        );
+        let is_publication = |line: &&str| line.contains("rename") && line.contains(&format!("/{name}\""));
+        let rename = trace.lines().rfind(|line| is_publication(line) && !line.contains(".reserved")).unwrap();
+        let temporary_name = rename.split('"').nth(1).and_then(|path| path.rsplit('/').next()).unwrap();
+        let is_sync = |line: &str| line.contains("fsync(") && line.contains(&format!("/{temporary_name}>"));
+        assert!(trace.lines().take_while(|line| *line != rename).any(is_sync), "{name}:\n{trace}");
     }
 }

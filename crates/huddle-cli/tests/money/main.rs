@@ -26,6 +26,7 @@ mod retries;
 mod roles;
 mod saved_files;
 mod settlement_files;
+mod staff_copies;
 mod support;
 mod tickets;
 mod two_days;

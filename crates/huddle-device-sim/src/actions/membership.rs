@@ -117,7 +117,9 @@ pub fn delete_group(world: &mut World) -> Option<()> {
         world.history.groups_with_lost_copy.insert(group);
         result = world.call_node(device, "delete_last_copy", name, |node| node.delete_last_copy(group_id));
     }
-    if !matches!(result, Some(Err(_))) {
+    // On a full disk, the files are removed before the device store is written, and that write can still fail.
+    let is_removed = world.query_node(device, |node| node.list_groups().iter().all(|each| each.get_id() != group_id));
+    if !matches!(result, Some(Err(_))) || world.has_failing_disk(device) && is_removed == Some(true) {
         world.history.deletions.insert((device, group));
         world.history.intents.remove(&(user, group));
         world.history.iter_submissions_mut(user).for_each(|each| each.has_lost_store |= each.group == group);

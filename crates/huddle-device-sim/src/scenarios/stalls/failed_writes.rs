@@ -188,8 +188,11 @@ fn refund_that_a_copy_has_fetched_is_credited_after_the_merge() {
     let position = world.wait_for_submission(customer, STALL, "first").position.unwrap();
     let (device, copy) = (world.users[customer].device, world.add_device(customer));
     disk::copy_data_directory(&world.devices[device].directory, &world.devices[copy].directory);
-    world.pay_printed_code(customer, "second").unwrap();
-    world.wait_for_submission(customer, STALL, "second");
+    add_vendor_with_staff(&mut world, |_| 1);
+    let (code, options) = (world.groups[STALL + 1].customer_code.clone().unwrap().into(), PurchaseOptions::default());
+    world
+        .run_on_node(customer, |node| node.pay_code(&code, "", "second".parse().unwrap(), 100, String::new(), options));
+    world.wait_for_submission(customer, STALL + 1, "second");
     world.stop_device(device);
     world.submit_request(
         TILL,
@@ -202,6 +205,9 @@ fn refund_that_a_copy_has_fetched_is_credited_after_the_merge() {
     world.start_device(copy, None);
     world.run_on_group(customer, STALL, Group::wake);
     world.advance_time(TIMEOUT);
+    let query = huddle_engine::PageQuery { cursor: 0, limit: 1, is_descending: false };
+    let page = world.run_on_group(customer, STALL, |group| group.read_history(query));
+    assert_eq!(page.entries[0].refunded_amount, Some(40));
     world.stop_device(copy);
     disk::copy_data_directory(&world.devices[copy].directory, &world.devices[device].directory);
     world.users[customer].device = device;
