@@ -105,6 +105,8 @@ test("an order that both tills have charged is shown to staff and to the custome
   [customer.isDeaf, customer.maxSentBytes] = [true, Infinity];
   await waitUntil(async () => (await staff.runLine(`stall sales --group=${stallId}`)).includes("6.00"));
   await till.killNode();
+  // This waits for the failover, by when the radio has delivered the till's last answer.
+  await staff.runLine("stall price 1");
   customer.isDeaf = false;
   const [page, staffPage] = [await customer.openWallet(), await staff.openWallet()];
   await retryOrder(page, code, "6");
