@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import {
   MAX_QUERY_BYTES,
   openStall,
@@ -175,4 +176,18 @@ test("former staff see the order that they pay at their stall", async (context) 
   await clickButton(page, "Home");
   await payCode(page, code, "6.66");
   await readOrder(page, "6.66 EUR");
+});
+
+test("a visit's export has a refund that no command has fetched, and its barrier waits for `wait_ms`", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  await till.runLine(`refund ${(await customer.runJson(`buy ${code} 10`)).position} 4`);
+  // On a loaded machine the stall can take longer than the 3 s for which one export waits.
+  await waitUntil(async () => (await customer.runJson("export"))[0].refunded_amount === 400);
+  const { group_id: groupId } = await customer.runJson("status");
+  till.isIsolated = true;
+  const response = customer.callApi("GET", `/v1/groups/${groupId}/balance?barrier=true&wait_ms=20000`);
+  const outcome = response.then(() => "passed", String);
+  assert.equal(await Promise.race([outcome, setTimeout(4500, "waiting")]), "waiting");
+  till.isIsolated = false;
+  await waitUntil(async () => (await customer.runJson("balance")).is_current);
 });

@@ -6,6 +6,7 @@ use huddle_engine::{LateSaleView, Request};
 use huddle_node::PurchaseOptions;
 
 use super::shop::{NEW_ID, STALL, STANDBY, Shop, TILL};
+use crate::disk_fault::DiskFault;
 
 const PRICE: u64 = 900;
 
@@ -90,25 +91,24 @@ fn seller_neither_dissolves_nor_leaves_before_it_has_displayed_a_late_sale() {
     assert_eq!(shop.list_sales(PRICE).len(), 0);
 }
 
-/// Bug 2142. The till stops while it syncs the sale, at each step of that.
+/// Bug 2142.
 #[test]
-fn sale_whose_sync_outlasts_its_deadline_is_late() {
-    let mut late_count = 0;
-    for delay_ms in (0..120).step_by(2) {
+fn sale_is_late_exactly_if_its_sync_outlasts_its_deadline() {
+    for (sync_delay_s, expected_count) in [(2, 0), (20, 1)] {
         let mut shop = Shop::open(1, &[5000]);
         shop.make_stall_present();
-        shop.start_purchase(&shop.get_printed_code(), "order", PRICE, PurchaseOptions { timeout_s: Some(5), ..NEW_ID })
+        shop.advance_seconds(1);
+        let (device, fault) = (shop.world.users[TILL].device, DiskFault::SlowSyncs(Duration::from_secs(sync_delay_s)));
+        shop.world.scheduler.lock_state().disk_faults.insert(device, fault);
+        shop.start_purchase(&shop.get_printed_code(), "order", PRICE, PurchaseOptions { timeout_s: Some(8), ..NEW_ID })
             .unwrap();
-        shop.world.advance_time(Duration::from_millis(delay_ms));
-        if !shop.list_sales(PRICE).is_empty() {
-            break;
-        }
-        shop.world.pause_device(TILL);
-        shop.advance_seconds(20);
-        shop.world.resume_device(TILL);
-        shop.advance_seconds(5);
-        assert_eq!(shop.list_sales(PRICE).len(), shop.list_flagged_sales(TILL).len(), "delay {delay_ms} ms");
-        late_count += shop.list_sales(PRICE).len();
+        shop.advance_seconds(1);
+        shop.world.scheduler.lock_state().disk_faults.remove(&device);
+        shop.advance_seconds(30);
+        assert_eq!(
+            (shop.list_sales(PRICE).len(), shop.list_flagged_sales(TILL).len()),
+            (1, expected_count),
+            "{sync_delay_s} s"
+        );
     }
-    assert!(late_count > 0, "no pause interrupted the sync");
 }

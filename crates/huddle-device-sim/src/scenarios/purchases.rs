@@ -5,6 +5,7 @@ use std::task::{Context, Poll, Waker};
 
 use huddle_engine::{NextAction, PageQuery, PurchaseState, Request, SubmissionState};
 use huddle_node::{Feed, Group, Node, PurchaseOptions};
+use huddle_radio::RadioConfig;
 use huddle_types::{TicketRevocation, TopUp};
 
 use super::shop::{ALL_ENTRIES, FURTHER_ORDER, NEW_ID, STALL, STANDBY, Shop, TILL};
@@ -259,6 +260,24 @@ fn customer_that_returns_to_an_idle_stall_after_the_deadline_gets_its_result() {
     assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "order"), "lapsed");
 }
 
+/// Bug 2622.
+#[test]
+fn wake_at_the_scanned_stall_asks_for_a_purchase_that_has_moved() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.stop_till();
+    shop.start_purchase(&shop.get_printed_code(), "order", 400, NEW_ID).unwrap();
+    while shop.get_purchase("order").state == PurchaseState::Waiting {
+        shop.world.advance_time(std::time::Duration::from_millis(1));
+    }
+    shop.world.set_partition(&[shop.customer], Some(1));
+    shop.advance_seconds(80);
+    assert!(!shop.world.run_on_group(shop.customer, STALL, Group::get_balance).is_current);
+    shop.world.set_partition(&[shop.customer], None);
+    shop.world.run_on_group(shop.customer, STALL, Group::wake);
+    shop.advance_seconds(1);
+    assert_eq!(shop.get_purchase("order").state, PurchaseState::Paid);
+}
+
 /// Bug 2119.
 #[test]
 fn visited_stall_refuses_a_purchase_beyond_the_limit_of_pending_submissions() {
@@ -405,6 +424,23 @@ fn history_of_a_visit_is_neither_current_nor_exported_on_a_device_with_an_older_
     assert!(!shop.world.run_on_group(customer, STALL, |group| group.read_history(ALL_ENTRIES)).is_current);
     let result = shop.world.call_group(device, "export", STALL, |group| group.read_known_history(ALL_ENTRIES));
     assert_eq!(result.unwrap().unwrap_err().get_code(), "log_unavailable");
+}
+
+#[test]
+#[should_panic(expected = "bug 2629")]
+fn purchase_does_not_lapse_just_after_voters_with_fast_clocks_have_joined() {
+    for seed in 0..16 {
+        let mut shop = Shop::open_with_radio(seed, RadioConfig { loss: 0.2, ..RadioConfig::default() }, 1, &[5000]);
+        for offset_s in [120, 130, 0] {
+            let user = crate::setup::add_user(&mut shop.world, Some(0));
+            shop.set_clock_offset(user, offset_s * 1000);
+            crate::actions::membership::join_group_as(&mut shop.world, user, STALL);
+            shop.advance_seconds(1);
+        }
+        for index in 0..12 {
+            assert_ne!(shop.buy_with_printed_code(&format!("order{index}"), 1), "lapsed", "bug 2629: seed {seed}");
+        }
+    }
 }
 
 /// Seed 105009451 of bug 1595.

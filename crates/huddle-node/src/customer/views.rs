@@ -176,7 +176,10 @@ impl VisitReader<'_> {
         let held: Amount = top_up_uses.map(|(_, used)| used.held).sum();
         let is_refused_as_closed =
             self.purchases.top_ups.values().any(|each| each.get_refusal() == Some(Rejection::Dissolved));
-        let is_unanswered = self.purchases.iter_unanswered().next().is_some();
+        // A purchase that has moved to a failover stall has its id at both.
+        let mut open_purchases = self.tables.iter_open_at_vendor(self.get_genesis());
+        let is_unanswered =
+            open_purchases.any(|(_, record)| record.is_unanswered() && self.purchases.by_id.contains_key(&record.id));
         let is_refund_possible = self.purchases.has_refundable_value() || !self.purchases.top_ups.is_empty();
         Balance {
             final_balance: (remaining + held) as i64,
