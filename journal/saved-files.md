@@ -11,7 +11,8 @@ decisions and payout journals (bug 719), answers to the challenge (2224), and fu
 | | None | It breaks repeated exports to one path, which the guide advises. |
 | | Only the own kind, by its first bytes | Chosen. A truncated file is still replaced. |
 | An export over an export | Refuse if the node is not current and the file is longer | The old rule. Both bugs had a node that read as current. |
-| | Refuse unless each position, kind and party is in the new one | Chosen. Times and memos are not compared, because they depend on the node and the format. |
+| | Refuse unless each position, kind and party is in the new one | Built first. It took a similar group for the same (2802), and stopped a load script that exports two stalls to one path. |
+| | Also compare amounts and memos, and keep an export with other content beside the new one | Chosen. It still refuses a mere part of the old one, and anything uncovered from a node that is not current. |
 | A statement over another answer | Refuse | A second challenge, or a second staff device, would fail where the guide says that duplicates do no harm. |
 | | Keep the old file beside it | Chosen, as for receipts. |
 | `collect` without `--challenge` | Sign none | The call needs one, and it shows that the answer is new. |
@@ -21,4 +22,4 @@ decisions and payout journals (bug 719), answers to the challenge (2224), and fu
 An error must also say whether its command took effect. Context at each call site was the first plan, but it misses the next command that is written.
 Instead each rename records its path, and the one function that prints errors names those paths.
 
-**Cost.** A script that exports different groups to one path must now remove the file first. Replacing an export parses both files.
+**Cost.** A script that exports different groups to one path leaves a copy of each. Replacing an export parses both files.

@@ -32,7 +32,7 @@ const MAX_QUEUED_FRAMES: usize = 4096;
 #[command(after_help = "Examples:\n  \
     huddle collect huddle-collector:... --output statements --vendors vendors.csv --blocks blocks.bin\n  \
     huddle collect - --output statements --challenge huddle-challenge:... --idle-timeout 600 < collector.txt\n\n\
-    Ctrl-C ends it early. The exit status is 3 if no stall answered, a device failed, lacks blocks or went out of range, or an open stall has not answered --blocks.")]
+    Ctrl-C ends it early. The exit status is 3 if no stall answered, or a device failed, lacks blocks or went out of range.")]
 pub struct CollectCommand {
     /// The text from `huddle issuer collector`, or - to read it from standard input
     collector: String,

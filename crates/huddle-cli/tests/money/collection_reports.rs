@@ -17,7 +17,8 @@ async fn stall_that_has_not_answered_this_block_list_is_reported() {
     let find_count = |summary: &Value, name: &str| {
         summary["stalls"].as_array().unwrap().iter().find(|row| row["name"] == name).unwrap()["missing_blocks"].clone()
     };
-    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(3);
+    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
+    assert_eq!(summary["stalls_without_list"].as_array().unwrap().len(), 1);
     assert_eq!([find_count(&summary, "Bar"), find_count(&summary, "Beer")], [Value::Null, 0.into()]);
 
     // A walk of several runs delivers one list to all stalls.

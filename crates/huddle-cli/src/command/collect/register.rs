@@ -169,6 +169,8 @@ pub struct Summary {
     seen_count: usize,
     /// The listed vendors of which no run has seen a stall.
     unseen_vendors: Vec<Vendor>,
+    /// The open stalls that this run has not heard, and that are not known to hold its block list.
+    stalls_without_list: BTreeSet<GroupId>,
     pub problems: Vec<String>,
 }
 
@@ -268,21 +270,30 @@ impl Register {
         let seen_keys = BTreeSet::from_iter(self.rows.values().filter_map(|row| row.vendor_key));
         vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
         let mut stalls = Vec::from_iter(std::mem::take(&mut self.rows).into_values());
+        let mut stalls_without_list = BTreeSet::new();
         for row in &mut stalls {
             row.missing_blocks = self.count_missing_blocks(row);
             let cause = match row.missing_blocks {
-                Some(count @ 1..) if row.state == "open" || self.seen_groups.contains_key(&row.group) => {
-                    format!("lacks {count} block(s), or has no quorum to order them")
+                Some(0) => continue,
+                // Such a stall may be lost, or not on this walk.
+                _ if !self.seen_groups.contains_key(&row.group) => {
+                    stalls_without_list
+                        .extend((row.state == "open" && !self.block_list.is_empty()).then_some(row.group));
+                    continue;
                 }
-                None if row.state == "open" && !self.block_list.is_empty() => {
-                    "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned()
-                }
-                _ => continue,
+                Some(count) => format!("lacks {count} block(s), or has no quorum to order them"),
+                None => "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned(),
             };
             self.add_problem(format!("a device of \"{}\" ({}) {cause}", row.name, row.group));
         }
         stalls.sort_by_cached_key(|row| (row.name.clone(), row.seen_at));
-        Summary { stalls, seen_count: self.seen_groups.len(), unseen_vendors: vendors, problems: self.problems }
+        Summary {
+            stalls,
+            seen_count: self.seen_groups.len(),
+            unseen_vendors: vendors,
+            stalls_without_list,
+            problems: self.problems,
+        }
     }
 }
 
@@ -303,6 +314,13 @@ impl Summary {
             .iter()
             .map(|vendor| [vendor.name.to_string(), String::new(), String::new(), "never".to_owned()]);
         let table = format_table(&["STALL", "STATE", "TAKINGS", "LAST SEEN"], stalls.chain(unseen));
-        format!("{table}\n\nStalls that answered in this run: {}.", self.seen_count)
+        let mut text = format!("{table}\n\nStalls that answered in this run: {}.", self.seen_count);
+        for row in self.stalls.iter().filter(|row| self.stalls_without_list.contains(&row.group)) {
+            text += &format!(
+                "\nNOT DELIVERED: \"{}\" ({:.8}) may still accept the tickets of --blocks.",
+                row.name, row.group
+            );
+        }
+        text
     }
 }
