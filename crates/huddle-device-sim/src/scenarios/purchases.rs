@@ -446,20 +446,32 @@ fn purchase_does_not_lapse_just_after_voters_with_fast_clocks_have_joined() {
 /// Seed 105009451 of bug 1595.
 #[test]
 fn voter_whose_clock_has_just_stepped_ahead_gives_no_customer_its_deadline() {
-    for (voter, delay_ms) in (0..4).flat_map(|voter| [0, 40, 80, 160].map(|delay_ms| (voter, delay_ms))) {
+    for voter in 0..4 {
         let mut shop = Shop::open(4, &[5000]);
         let (code, busy_customer) = (shop.get_printed_code(), shop.customer);
-        shop.make_stall_present();
-        shop.customer = crate::setup::add_user(&mut shop.world, None);
-        shop.add_ticket(5000);
-        let new_customer = std::mem::replace(&mut shop.customer, busy_customer);
-        shop.start_purchase(&code, "busy", 1, NEW_ID).unwrap();
-        shop.world.advance_time(std::time::Duration::from_millis(delay_ms));
+        let add_customer = |_| {
+            shop.customer = crate::setup::add_user(&mut shop.world, None);
+            shop.add_ticket(5000);
+            shop.customer
+        };
+        let customers = Vec::from_iter((0..6).map(add_customer));
+        // A voter vouches for a quorum only while the stall is ordering.
+        shop.customer = busy_customer;
+        for index in 0..20 {
+            shop.start_purchase(&code, &format!("busy{index}"), 1, FURTHER_ORDER).unwrap();
+            shop.world.advance_time(std::time::Duration::from_millis(100));
+        }
         shop.set_clock_offset(voter, 17_000_000);
-        shop.customer = new_customer;
-        shop.start_purchase(&code, "order", 100, NEW_ID).unwrap();
-        shop.advance_seconds(80);
-        assert_ne!(shop.get_purchase("order").state, PurchaseState::Unanswered, "voter {voter}, delay {delay_ms} ms");
+        for &customer in &customers {
+            shop.customer = customer;
+            shop.start_purchase(&code, "order", 100, NEW_ID).unwrap();
+        }
+        shop.advance_seconds(20);
+        for customer in customers {
+            shop.customer = customer;
+            let purchase = shop.get_purchase("order");
+            assert_eq!((purchase.state, purchase.reason), (PurchaseState::Paid, None), "voter {voter}");
+        }
     }
 }
 
