@@ -49,7 +49,7 @@ Examples:
   huddle deposit 50                            Credit money, as the founder
   huddle pay Ben 12.50 --memo Tacos            Pay, and wait until the payment is final
 
-Exit status: 0 success, 1 error, 2 invalid usage, 3 rejected by the group, 4 still pending at the timeout.";
+Exit status: 0 success, 1 error, 2 invalid usage, 3 rejected, withdrawn or incomplete, 4 still pending at the timeout.";
 
 /// A shared ledger for groups of nearby phones, with no server
 #[derive(Parser)]

@@ -21,7 +21,7 @@ use super::submission::{SubmitOptions, TimeoutOption, describe_unknown_outcome};
 /// Store and list prepaid tickets, and handle proofs that one was spent twice
 #[derive(clap::Subcommand)]
 pub enum TicketCommand {
-    /// Store a ticket on this device; spending it from a second device too gets it blocked
+    /// Store a ticket on this device; spending it from a second device too is detected, and the operator can then block it
     #[command(after_help = "Examples:\n  huddle ticket add huddle-ticket:...\n  huddle ticket add - < ticket.txt")]
     Add {
         /// The ticket, or - to read it from standard input, where other local users cannot see it
