@@ -145,6 +145,8 @@ pub struct Visit {
     answered_at: Instant,
     roster: Option<TrustedRoster>,
     revocations: Vec<TicketRevocation>,
+    /// The tickets whose revocations are or were in `revocations`.
+    revoked_keys: BTreeSet<PublicKey>,
     presence: Presence,
     /// While a purchase is unsigned: the earliest time for the next `Hello`, and how many are unanswered.
     hello: Option<(Instant, u32)>,
@@ -190,6 +192,7 @@ impl Visit {
             transmits: VecDeque::new(),
             code,
             group,
+            revoked_keys: revocations.iter().map(|revocation| revocation.key).collect(),
             revocations,
             medium,
             verifier,
@@ -220,6 +223,17 @@ impl Visit {
             self.query_count = 0;
         }
         self.hello = is_waiting.then(|| self.hello.unwrap_or((now, 0)));
+    }
+
+    /// Has the next requests carry those of `revocations` that this visit has not been given before.
+    pub fn add_revocations(&mut self, revocations: impl IntoIterator<Item = TicketRevocation>) {
+        self.revocations.extend(revocations.into_iter().filter(|revocation| self.revoked_keys.insert(revocation.key)));
+    }
+
+    /// Returns whether so many `Hello`s in a row are unanswered that loss hardly explains it.
+    pub fn is_stall_silent(&self, now: Instant) -> bool {
+        self.hello.is_some_and(|(_, attempt_count)| attempt_count > PROMPT_ATTEMPT_COUNT)
+            && self.get_stall_state(now) == StallState::Unheard
     }
 
     /// Returns whether a purchase may be signed at `now`. Only [`handle_datagram`](Self::handle_datagram) makes it so.

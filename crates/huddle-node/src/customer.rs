@@ -189,10 +189,9 @@ impl Customer {
             }
             exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
         }
-        let take_redirect =
-            |(&group_id, exchange): (&GroupId, &mut Exchange)| Some((group_id, exchange.redirect.take()?));
-        for (group_id, code) in Vec::from_iter(state.exchanges.iter_mut().filter_map(take_redirect)) {
-            if state.redirect_purchases(context, now, group_id, &code) {
+        let get_redirect = |(&group_id, exchange): (&GroupId, &Exchange)| Some((group_id, exchange.redirect.clone()?));
+        for (group_id, code) in Vec::from_iter(state.exchanges.iter().filter_map(get_redirect)) {
+            if state.follow_redirect(context, now, group_id, &code) {
                 changed_ids.push(group_id);
                 self.changes.send_replace(());
             }

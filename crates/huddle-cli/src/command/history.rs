@@ -44,7 +44,7 @@ impl HistoryCommand {
             return follow_entries(&group, StreamQuery { scope, cursor }).await;
         }
         if group.status.is_visit {
-            super::purchases::fetch_refunds(&group).await?;
+            super::purchases::warn_without_tickets(super::purchases::fetch_refunds(&group).await)?;
         }
         let limit = usize::from(self.limit);
         let query = EntryQuery { scope, order: Order::Descending, cursor: self.before, limit: Some(limit) };

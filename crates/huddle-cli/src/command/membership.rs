@@ -98,7 +98,12 @@ pub struct CodeKindOption {
 
 impl InviteCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
-        let client = context.connect_stall().await?.0.client;
+        let (mut group, failovers) = context.connect_stall().await?;
+        // Only a stall whose till runs can admit new staff.
+        if !self.stall && !failovers.is_empty() {
+            group = context.connect_serving_stall().await?;
+        }
+        let client = group.client;
         let query = StallCodeQuery { with_ledger: self.kind.with_ledger };
         let view =
             if self.stall { client.create_stall_code_of_kind(query).await? } else { client.create_invite().await? };
@@ -260,7 +265,19 @@ pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
         _ => format!("Left \"{name}\"."),
     };
     let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved);
-    match wait.run_with_timeout(group.client.wait_for_status(has_ended)).await? {
+    let wait_for_end = async {
+        // The node leaves the stall's failover stalls too, and must keep running until it has handed those over.
+        let node = group.client.get_node_client();
+        for other in node.list_stored_groups().await?.groups {
+            if other.stall.and_then(|stall| stall.failover_for) == Some(status.group_id)
+                && other.phase == Phase::Leaving
+            {
+                node.select_group(other.group_id).wait_for_status(has_ended).await?;
+            }
+        }
+        group.client.wait_for_status(has_ended).await
+    };
+    match wait.run_with_timeout(wait_for_end).await? {
         Some(status) => group.output.print_value(&status, append_copy_notice(&text, &status)),
         None => wait.report_pending_status(&group).await,
     }

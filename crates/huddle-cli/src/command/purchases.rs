@@ -38,7 +38,9 @@ impl PurchasesCommand {
         if page.purchases.len() == usize::from(self.limit) {
             lines.push(format!("For older purchases, pass --before {}.", page.next_cursor));
         }
-        lines.extend(describe_summary(&client.get_customer_summary().await?)?);
+        if let Some(summary) = warn_without_tickets(client.get_customer_summary().await)? {
+            lines.extend(describe_summary(&summary)?);
+        }
         context.output.print_value(&page, lines.join("\n"))
     }
 }
@@ -90,6 +92,17 @@ fn describe_summary(summary: &CustomerSummary) -> Result<Vec<String>> {
         (NextAction::ScanStall | NextAction::StayNearStall, _) => "Next: `huddle buy CODE AMOUNT`.".to_owned(),
     });
     Ok(lines)
+}
+
+/// Returns `None`, after a warning, if `result` has failed because the tickets are unavailable. The stored purchases stay readable.
+pub fn warn_without_tickets<T>(result: huddle_api::Result<T>) -> huddle_api::Result<Option<T>> {
+    match result {
+        Err(error) if error.get_code() == "tickets_unavailable" => {
+            eprintln!("warning: this may be incomplete: {error}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 /// Asks the visited stall `group` for its refunds and missing results. Returns whether it told the refunds within 3 s.

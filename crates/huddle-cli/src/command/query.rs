@@ -17,7 +17,7 @@ pub fn show_wallet_url(context: &Context) -> Result<()> {
 /// Returns the balance. A member that has left, or a stall's customer, first fetches the entries since, such as refunds.
 pub async fn fetch_balance(group: &GroupContext, timeout: TimeoutOption) -> Result<Balance> {
     if group.status.phase == Phase::Left || group.status.is_visit {
-        group.client.wake().await?;
+        super::purchases::warn_without_tickets(group.client.wake().await)?;
     }
     timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await
 }
@@ -30,8 +30,9 @@ pub async fn show_balance(context: &Context, timeout: TimeoutOption) -> Result<(
         ["Pending outgoing".into(), format_money(&group.currency, balance.pending_outgoing)],
         ["Spendable".into(), format_money(&group.currency, balance.spendable)],
     ];
-    if group.status.is_visit {
-        let mut tickets = context.connect_node()?.list_tickets().await?;
+    if group.status.is_visit
+        && let Some(mut tickets) = super::purchases::warn_without_tickets(context.connect_node()?.list_tickets().await)?
+    {
         tickets
             .retain(|each| Some(each.issuer) == group.status.settings.issuer && each.currency == group.currency.code());
         let remaining: u64 = tickets.iter().filter(|each| !each.is_unconfirmed).map(|each| each.remaining).sum();

@@ -1,6 +1,7 @@
-//! Which of a stall's staff devices the operator collects, and when they may delete their copy.
+//! What a stall's devices answer and keep after a handover, a failover, a cancelled join or damage.
 
 use crate::operator_files::Festival;
+use crate::support::start_customer;
 
 /// Bug 2105.
 #[tokio::test]
@@ -50,4 +51,36 @@ async fn block_that_only_a_former_till_holds_is_reported_until_the_stall_has_ord
     assert_eq!(summary["stalls"][0]["missing_blocks"], 1);
     let _successor = network.start_phone("Sam").await;
     operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
+}
+
+/// Bugs 2130 and 2131.
+#[tokio::test]
+async fn failover_stall_has_its_own_order_numbers_and_admits_new_staff() {
+    let mut festival = Festival::start().await;
+    let [standby, newcomer] = [festival.network.start_phone("Sam").await, festival.network.start_phone("Nia").await];
+    standby.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    let code = festival.till.run_text(&["invite", "--stall"]).await;
+    festival.till.process.kill().await.unwrap();
+    let customer = start_customer(&festival.network, "Cat", &festival.ticket["ticket"]).await;
+    customer.run_text(&["buy", &code, "1", "--timeout", "80"]).await;
+    let purchase = &customer.run_line("purchases").await["purchases"][0];
+    let status = newcomer.run_line(format!("join {} --name Nia", standby.run_text(&["invite"]).await)).await;
+    assert_eq!(status["group_id"], purchase["group_id"]);
+}
+
+/// Bug 2138.
+#[tokio::test]
+async fn purchases_are_listed_while_the_device_store_is_damaged() {
+    let festival = Festival::start().await;
+    let mut customer = festival.serve_new_customer("Cat", &festival.ticket["ticket"], "12.34").await;
+    customer.process.kill().await.unwrap();
+    let state_path =
+        customer.data_directory.with_extension("state").read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::File::options().write(true).open(state_path.join("device.redb")).unwrap().set_len(1000).unwrap();
+    let customer = festival.network.start_phone("Cat").await;
+    customer.expect_error(&["ticket", "list"], "tickets_unavailable").await;
+    for command in ["purchases", "history"] {
+        assert!(customer.run_text(&[command]).await.contains("12.34"), "{command}");
+    }
+    customer.run_line("balance").await;
 }

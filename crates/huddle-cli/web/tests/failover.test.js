@@ -128,3 +128,39 @@ test("a price code's dialog names a sale of its amount by the printed code, and 
   await waitForDialogText(page, "This is the code of your own stall");
   await waitUntil(async () => (await till.runJson("balance")).final === 300);
 });
+
+test("after a failover, order numbers differ, new staff can join, and leaving hands the failover stall over", async (context) => {
+  const { till, staff, customer, code, addDevice } = await openStallWithStaff(context);
+  await customer.runLine(`buy ${code} 1`);
+  await till.killNode();
+  const page = await staff.openWallet();
+  // A customer signs for a till that it has heard in the last 2 s.
+  await page.waitForTimeout(2000);
+  const { failover_group_id: failoverId } = await customer.runJson(`buy ${code} 7`);
+  await waitForItem(page, "Sales", "7.00 EUR");
+
+  await selectTab(page, "More");
+  await clickButton(page, "Add a staff device");
+  const invite = await page.getByRole("textbox", { name: "Invite text" }).inputValue();
+  assert.equal((await (await addDevice()).runJson(`join ${invite} --name=Nia`)).group_id, failoverId);
+  await clickButton(page, "Close");
+
+  await till.startNode();
+  await waitUntil(async () => (await till.runJson("groups")).groups.length === 2);
+  await clickButton(page, "Leave the group");
+  await submitForm(page);
+  await waitUntil(async () => (await staff.runJson(`status --group=${failoverId}`)).phase === "left");
+});
+
+test("a stall with sales is deleted only once its statement is saved, not when it is merely shown", async (context) => {
+  const { till, customer, code } = await openStall(context);
+  await customer.runLine(`buy ${code} 1`);
+  const page = await till.openWallet();
+  await closeStall(page);
+  await clickButton(page, "Closing statement");
+  await waitForDialogText(page, "Save the statement");
+  await assert.rejects(till.runLine("delete --discard-records"), /no statement that was saved/);
+  const responses = [page.waitForEvent("download"), page.waitForResponse(/saved-statement/)];
+  await Promise.all([...responses, clickButton(page, "Save the statement")]);
+  await till.runLine("delete --discard-records");
+});

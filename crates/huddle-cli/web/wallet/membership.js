@@ -78,8 +78,11 @@ export function openInviteDialog(group) {
     ? ["Add a staff device", "Show it to staff only: whoever sees it can open a stall under your name."]
     : ["Invite a member", "Whoever sees it can read the group’s payments."];
   return loadDialog(title, async () => {
+    // After a failover, only the stall whose till runs can admit new staff.
+    /** @type {Schemas["Status"]} */
+    const stall = group.counters.length > 1 ? await fetchJson("POST", `${group.path}/serving-stall`) : group.status;
     /** @type {Schemas["InviteView"]} */
-    const { invite } = await fetchJson("POST", `${group.path}/invites`);
+    const { invite } = await fetchJson("POST", `/v1/groups/${stall.group_id}/invites`);
     return [
       createElement("p", {}, "On the other device, choose “Join with an invite”."),
       ...(await createCodeDisplay("Invite text", invite, `It admits one person. ${warning}`)),

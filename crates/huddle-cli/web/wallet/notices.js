@@ -41,6 +41,14 @@ const CLOSING_NOTICE = {
 };
 
 /** @type {Notice} */
+const LEAVING_FAILOVER_NOTICE = {
+  tone: "pending",
+  icon: "clock",
+  title: "Still handing over the failover stall",
+  text: "Keep this device on and in range of the other staff until this notice goes.",
+};
+
+/** @type {Notice} */
 const OPEN_FAILOVER_NOTICE = {
   tone: "pending",
   icon: "warning",
@@ -205,6 +213,8 @@ function createClosingNotice(group) {
   if (!group.isVendorStaff()) return undefined;
   const action = createButton("Statement", () => openStatementDialog(group));
   if (group.counters.some((each) => each.isClosing())) return createNotice({ ...CLOSING_NOTICE, action });
+  if (group.status.phase === "left" && group.counters.some((each) => each.status.phase === "leaving"))
+    return createNotice(LEAVING_FAILOVER_NOTICE);
   const hasOpenCounter = group.status.phase === "dissolved" && group.counters.some((each) => each.isOpen());
   return hasOpenCounter ? createNotice(OPEN_FAILOVER_NOTICE) : undefined;
 }

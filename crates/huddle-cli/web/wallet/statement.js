@@ -108,7 +108,7 @@ function sumUnpaidShares(statement, isCounted = () => true) {
 export function openStatementDialog(group) {
   return loadDialog("Statement", async () => {
     /** @type {Schemas["StatementView"]} */
-    const statement = await fetchJson("GET", `${group.path}/statement`);
+    const statement = await fetchJson("GET", `${group.path}/statement?is_preview=true`);
     if (hasSeveralGroups(statement.debts))
       return createKittyStatement(group, await fetchJson("GET", `${group.path}/debts`));
     const missingCount = statement.missing_account_count;
@@ -130,7 +130,7 @@ export function openStatementDialog(group) {
         createElement("small", {}, `This device lacks ${formatCount(missingCount, "archived account")}.`),
       (statement.missing_sale_count ?? 0) > 0 &&
         createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
-      createButton("Save the statement", () => saveStatement(group.status.group_id, statement), "primary"),
+      createButton("Save the statement", () => runAction("Statement", () => savePreview(group, statement)), "primary"),
       group.isVendorStaff() && createButton("Answer the operator’s challenge", () => openChallengeForm(group)),
       ...(await createEarlierStatementControls(group, statement, total)),
     ];
@@ -186,6 +186,20 @@ function openChallengeForm(group) {
     );
   const fields = [createField("Challenge", input, hint)];
   openForm({ title: "Answer the challenge", fields, submitLabel: "Save the statement", submit });
+}
+
+/**
+ * Saves a statement that was fetched with `is_preview`, and tells the node, which then lets staff delete the stall.
+ * @param {Group} group
+ * @param {Schemas["StatementView"]} statement
+ * @returns {Promise<void>}
+ */
+async function savePreview(group, statement) {
+  saveStatement(group.status.group_id, statement);
+  const missingCount = (statement.missing_sale_count ?? 0) + statement.missing_account_count;
+  const body = JSON.stringify({ log_length: statement.log_length, missing_count: missingCount });
+  const headers = { "Content-Type": "application/json" };
+  await sendRequest(`${group.path}/saved-statement`, { method: "PUT", headers, body });
 }
 
 /**
@@ -324,7 +338,7 @@ async function fetchLatestStatement(status) {
   const groupPath = `/v1/groups/${status.group_id}`;
   if (status.phase === "left") await fetchJson("POST", `${groupPath}/wake`);
   while ((await fetchJson("GET", `${groupPath}/balance`)).is_refreshing) await waitForDelay(REFRESH_POLL_INTERVAL_MS);
-  return fetchJson("GET", `${groupPath}/statement`);
+  return fetchJson("GET", `${groupPath}/statement?is_preview=true`);
 }
 
 /**

@@ -21,6 +21,8 @@ use crate::error::Result;
 const COMMIT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Time between the polls for a purchase that the customer has not left, once its stall has been silent beyond the deadline.
 const SLOW_POLL_INTERVAL: Duration = Duration::from_secs(20);
+/// For how long the target of a redirect is asked whether it runs, before its backoff starts again.
+const SEARCH_DURATION: Duration = Duration::from_secs(3);
 /// How many sales are asked for their refunds at a time, newest first. As many purchases are asked for other devices' results.
 const REFUND_BATCH_COUNT: usize = 8;
 /// For how long clients wait for the next answer of a refresh, and for how long its result counts as current.
@@ -70,8 +72,10 @@ pub(super) struct Exchange {
     /// When the next unsigned purchase lapses.
     lapse_at: Option<Instant>,
     is_discovering: bool,
-    /// The stall to which the staff send the unsigned purchases, until the caller has moved them.
+    /// The stall to which the staff send the unsigned purchases, while those wait for a stall that does not answer.
     pub redirect: Option<Box<huddle_types::StallCode>>,
+    /// Until when this stall is asked on behalf of another one's `redirect`.
+    searched_until: Option<Instant>,
     /// When a client last used it, or a purchase last changed.
     pub used_at: Instant,
 }
@@ -80,14 +84,12 @@ impl Exchange {
     /// Starts from the stored visit of `group_id`, and asks for the results of its unanswered requests.
     pub fn start(context: &Context, group_id: GroupId, now: Instant) -> Result<Self> {
         context.tickets.check_available()?;
-        let tickets = context.tickets.list_tickets();
         let tables = context.store.lock_tables();
         let (record, properties) = (&tables.customer.visits[&group_id], context.transport.get_properties());
-        let revocations = tickets.into_iter().filter_map(|held| held.revocation);
         let config = VisitConfig {
             code: record.code.clone(),
             roster: record.roster.clone(),
-            revocations: revocations.filter(|revocation| revocation.issuer == record.code.genesis.issuer).collect(),
+            revocations: Vec::new(),
             medium: properties.medium,
             max_payload_bytes: properties.max_payload_bytes,
             seed: context.environment.generate_seed(),
@@ -110,10 +112,38 @@ impl Exchange {
             lapse_at,
             is_discovering: false,
             redirect: None,
+            searched_until: None,
             used_at: now,
         };
         tables.customer.get_purchases(group_id).iter_open().for_each(|record| _ = exchange.ask_for_result(now, record));
+        drop(tables);
+        exchange.add_revocations(context);
         Ok(exchange)
+    }
+
+    /// Has the next requests carry the blocks of the lost tickets that the device's present ones replace.
+    fn add_revocations(&mut self, context: &Context) {
+        let issuer = self.visit.get_code().genesis.issuer;
+        let revocations = context.tickets.list_tickets().into_iter().filter_map(|held| held.revocation);
+        self.visit.add_revocations(revocations.filter(|revocation| revocation.issuer == issuer));
+    }
+
+    /// Returns whether the stall has just answered that it takes purchases.
+    pub fn is_stall_present(&self, now: Instant) -> bool {
+        matches!(self.visit.get_stall_state(now), StallState::Available { .. } | StallState::Overloaded)
+    }
+
+    /// Returns whether [`Self::start_search`] would repeat a running search, or one that the stall has ended.
+    pub fn is_search_useless(&self, now: Instant) -> bool {
+        self.searched_until.is_some_and(|time| now < time) || self.visit.get_stall_state(now) != StallState::Unheard
+    }
+
+    /// Asks the stall whether it runs, for [`SEARCH_DURATION`], although no purchase waits for it.
+    pub fn start_search(&mut self, context: &Context, now: Instant) {
+        self.searched_until = Some(now + SEARCH_DURATION);
+        self.restart_retries(now);
+        self.advance(context, now);
+        self.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
     }
 
     fn ask_for_result(&mut self, now: Instant, record: &PurchaseRecord) -> Option<SaleId> {
@@ -253,7 +283,10 @@ impl Exchange {
         let unsigned = tables.customer.get_purchases(self.group_id).iter_unsigned();
         self.lapse_at = unsigned.map(|record| now + record.get_expiry().get_remaining_time(now, now_ms)).min();
         drop(tables);
-        self.visit.set_waiting(now, self.lapse_at.is_some());
+        let is_unheard = self.visit.get_stall_state(now) == StallState::Unheard;
+        self.redirect.take_if(|_| !is_unheard || self.lapse_at.is_none());
+        self.searched_until.take_if(|time| !is_unheard || *time <= now);
+        self.visit.set_waiting(now, self.lapse_at.is_some() || self.searched_until.is_some());
         self.is_index_incomplete = self.is_index_incomplete.filter(|_| self.lapse_at.is_some());
         self.unused_ids.retain(|_| self.lapse_at.is_some());
         self.sign_source_queries(context, now);
@@ -367,7 +400,8 @@ impl Exchange {
         if !is_waiting && state != StallState::Dissolved {
             return Ok(false);
         }
-        let (may_gain_funds, is_redirected) = (self.refresh.is_some(), self.redirect.is_some());
+        let (may_gain_funds, is_redirected) =
+            (self.refresh.is_some(), self.redirect.is_some() && self.visit.is_stall_silent(now));
         let rows = self.commit_step(context, |step| {
             step.sign_purchases(
                 state,
@@ -383,6 +417,7 @@ impl Exchange {
                 && let Progress::Signed { request, .. } = &record.progress
             {
                 self.ids.insert(request.terms.compute_sale_id(&self.group_id), record.id.clone());
+                self.add_revocations(context);
                 self.visit.submit_request(now, request.clone());
             }
         }

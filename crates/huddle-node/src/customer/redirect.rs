@@ -46,6 +46,29 @@ pub(crate) fn find_top_up_stall(tables: &CustomerTables, genesis: &Genesis) -> O
 }
 
 impl State {
+    /// Like [`Self::redirect_purchases`], once the stall of `code` has answered. Anyone can replay a redirect, and a purchase
+    /// that moves to an absent stall would lapse beside its running till.
+    pub(super) fn follow_redirect(
+        &mut self,
+        context: &Context,
+        now: Instant,
+        group_id: GroupId,
+        code: &StallCode,
+    ) -> bool {
+        let target_id = code.genesis.compute_group_id();
+        let target = self.exchanges.get(&target_id);
+        if target.is_some_and(|target| target.is_stall_present(now)) {
+            return self.redirect_purchases(context, now, group_id, code);
+        }
+        if target.is_none_or(|target| !target.is_search_useless(now))
+            && !list_movable_purchases(context, group_id, code).is_empty()
+        {
+            record_code(self, context, target_id, code);
+            self.get_exchange(context, target_id, now).into_iter().for_each(|target| target.start_search(context, now));
+        }
+        false
+    }
+
     /// Moves the purchases that wait at `group_id` to the stall of `code`, which must be verified. Returns whether any has moved.
     pub(super) fn redirect_purchases(
         &mut self,

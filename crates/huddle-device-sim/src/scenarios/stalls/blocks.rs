@@ -3,7 +3,7 @@
 use std::fs;
 
 use huddle_engine::GroupSettings;
-use huddle_types::{BlockSegment, Challenge, TicketRevocation, codec};
+use huddle_types::{BlockSegment, Challenge, ReplacementTicket, TicketRevocation, codec};
 
 use super::*;
 
@@ -178,4 +178,22 @@ fn retired_device_signs_no_challenge_until_its_data_directory_moves_back() {
         world.start_device(target, None);
         assert!(can_answer(&world), "on device{target}");
     }
+}
+
+/// Bug 2122.
+#[test]
+fn replacement_carries_its_block_to_a_stall_that_the_device_has_just_paid() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    let (customer, code) = (world.add_customer(), world.groups[STALL].customer_code.clone().unwrap().into());
+    let [lost, bearer] = [(); 2].map(|()| world.issue_ticket());
+    let replacement = ReplacementTicket { bearer, revocation: TicketRevocation::sign(lost.ticket.key, &world.issuer) };
+    let buy = |world: &mut World, id: &str| {
+        let options = PurchaseOptions::default();
+        world.run_on_node(customer, |node| node.pay_code(&code, "", id.parse().unwrap(), 100, String::new(), options));
+        assert_eq!(world.wait_for_submission(customer, STALL, id).state, SubmissionState::Applied);
+    };
+    buy(&mut world, "first");
+    world.run_on_node(customer, |node| node.add_ticket_text(&replacement.to_string()));
+    buy(&mut world, "second");
+    assert_eq!(world.buy_with_printed_code(lost).reason.as_deref(), Some("ticket_blocked"));
 }

@@ -1,6 +1,8 @@
 //! Failover after a restore, a deletion, a leave or an unfinished join.
 
-use huddle_types::GroupId;
+use huddle_customer::frame::Frame;
+use huddle_link::CustomerLink;
+use huddle_types::{Destination, GroupId, PeerId, codec};
 
 use super::*;
 
@@ -142,4 +144,36 @@ fn standby_that_leaves_a_stall_hands_its_failover_stall_over() {
     world.run_on_group(STANDBY, STALL, Group::leave);
     world.expect_phase(STANDBY, failover_id, Phase::Left);
     world.expect_phase(TILL, failover_id, Phase::Voting);
+}
+
+/// Bug 2148.
+#[test]
+fn replayed_redirect_changes_no_purchase_at_a_till_that_misses_the_first_hellos() {
+    for is_new_id in [true, false] {
+        let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+        let failover_id = world.fail_over();
+        let target = world.run_on_node(STANDBY, |node| node.get_group(failover_id)?.create_customer_code()).stall;
+        let (frame, station) = (codec::encode(&Frame::Redirect(Box::new(target))), world.users[STANDBY].device);
+        world.stop_device(station);
+        world.start_device(world.users[TILL].device, None);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[TILL], Some(1));
+        let (customer, code) = (world.add_customer(), world.groups[STALL].customer_code.clone().unwrap().into());
+        let options = PurchaseOptions { is_new_id, ..PurchaseOptions::default() };
+        world.run_on_node(customer, |node| {
+            node.pay_code(&code, "", "lunch".parse().unwrap(), 100, String::new(), options)
+        });
+        let mut link = CustomerLink::new(&world.groups[STALL].id, 1200, 0).unwrap();
+        for _ in 0..10 {
+            let now = world.scheduler.get_time();
+            for datagram in link.seal_frame(&frame, 1.0).unwrap() {
+                let radio = &mut world.scheduler.lock_state().radio;
+                radio.handle_transmit(now, PeerId(station as u64), Destination::Broadcast, &datagram);
+            }
+            world.advance_time(Duration::from_millis(50));
+        }
+        world.set_partition(&[TILL], None);
+        let view = world.wait_for_submission(customer, STALL, "lunch");
+        assert_eq!((view.state, view.failover_group_id), (SubmissionState::Applied, None), "is_new_id {is_new_id}");
+    }
 }
