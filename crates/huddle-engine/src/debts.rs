@@ -5,17 +5,14 @@ mod sum;
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::{GroupDebts, VerifiedStatement};
+use huddle_ledger::{CountedExpense, GroupDebts, VerifiedStatement};
 use huddle_types::{
     Amount, CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, EntryRecord, EntryTag, GroupId, Memo,
     Operation, Position, PublicKey,
 };
 
 pub(crate) use self::continuation::build_carried_entry;
-use crate::{EntryKind, Request, SubmissionId};
-
-/// The wallet's memo of a cash repayment. That of the command line is empty by default.
-const REPAYMENT_MEMO: &str = "Cash repayment";
+use crate::{EntryKind, ExpenseView, Request, SubmissionId};
 
 /// One group's input to [`DebtsView::sum_groups`](crate::DebtsView::sum_groups).
 #[derive(Clone, Debug)]
@@ -101,6 +98,11 @@ impl EntryRow {
         Some(Self { author, tag: entry.tag, kind, amount, reference: reference.to_owned(), reason })
     }
 
+    pub fn from_expense(expense: &CountedExpense) -> Self {
+        let (EntryOrigin { author, tag, .. }, reference) = (expense.origin, expense.memo.to_string());
+        Self { author, tag, kind: EntryKind::Request, amount: Some(expense.total), reference, reason: None }
+    }
+
     /// Returns `None` if `request` changes no debt.
     pub fn from_request(author: PublicKey, tag: EntryTag, request: &Request, reason: &str) -> Option<Self> {
         let (kind, (amount, reference)) = match request {
@@ -124,7 +126,7 @@ impl EntryRow {
 
 /// Returns whether an expense of `total`, of which a member owes `share`, is a cash repayment to that member.
 pub(crate) fn is_repayment(total: Amount, share: Amount, memo: &Memo) -> bool {
-    share == total && matches!(memo.as_str(), "" | REPAYMENT_MEMO)
+    share == total && memo.as_str().starts_with(ExpenseView::REPAYMENT_MEMO)
 }
 
 /// Returns the amount and the memo of `entry`.

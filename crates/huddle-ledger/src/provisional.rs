@@ -27,7 +27,7 @@ impl ProvisionalLedger {
     /// Executes `runs` on a copy of `ledger`, by account id and nonce, so the order of `runs` matters only if two have
     /// different entries with one nonce. The first then prevails. The caller must have authenticated them.
     ///
-    /// `joins` execute before the entries that would be rejected without them, whose senders may have seen them.
+    /// An entry that would be rejected waits for the other accounts' entries, and then for `joins`. Its sender may have seen them.
     pub fn new<'a>(
         ledger: &Ledger,
         runs: impl IntoIterator<Item = (AccountId, &'a Entries)>,
@@ -36,18 +36,20 @@ impl ProvisionalLedger {
         let mut by_account: BTreeMap<AccountId, Vec<&Entries>> = BTreeMap::new();
         runs.into_iter().for_each(|(account, run)| by_account.entry(account).or_default().push(run));
         let mut provisional = Self { ledger: ledger.clone(), entries: Vec::new() };
-        if !joins.is_empty() {
-            provisional.execute_runs(&by_account, true);
-            joins.iter().for_each(|(key, join)| provisional.execute_join(key, join));
-        }
+        while provisional.execute_runs(&by_account, true) {}
+        joins.iter().for_each(|(key, join)| provisional.execute_join(key, join));
+        while provisional.execute_runs(&by_account, true) {}
         provisional.execute_runs(&by_account, false);
         provisional
     }
 
-    fn execute_runs(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>, stops_at_rejection: bool) {
+    /// Returns whether any run consumed a nonce.
+    fn execute_runs(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>, stops_at_rejection: bool) -> bool {
+        let log_length = self.ledger.log().length();
         for (&account, runs) in by_account {
             while runs.iter().any(|run| self.execute_run(account, run, stops_at_rejection)) {}
         }
+        self.ledger.log().length() > log_length
     }
 
     /// The nonce of a former member's join stays unused, because its run consumes that.

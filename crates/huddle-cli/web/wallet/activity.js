@@ -274,8 +274,7 @@ function summarizeRequest(group, request) {
       .filter(({ account }) => account !== group.status.key)
       .map(({ account }) => group.formatKey(account))
       .concat(guests.map(({ name }) => name));
-    const isRepayment =
-      participants.length === 1 && guests.length === 0 && ["", REPAYMENT_MEMO].includes(reference ?? "");
+    const isRepayment = participants.length === 1 && guests.length === 0 && reference?.startsWith(REPAYMENT_MEMO);
     return {
       title: `${isRepayment ? "Cash repayment to" : "Split with"} ${formatList(names, MAX_LISTED_NAMES)}`,
       amount: group.formatMoney(total),
@@ -395,10 +394,10 @@ function summarizeEntry(group, entry) {
  * @param {Schemas["EntryView"]} entry Its amount is the sum of the others' shares, not what this account owes.
  * @returns {Summary}
  */
-function summarizeRequestEntry(group, { position, account, counterparty, amount }) {
+function summarizeRequestEntry(group, { position, account, counterparty, amount, reference }) {
   const request = group.answeredRequests.get(position);
   const total = group.formatMoney(request?.total ?? amount ?? 0);
-  if (counterparty) {
+  if (counterparty && reference.startsWith(REPAYMENT_MEMO)) {
     const isOwn = account?.key === group.status.key;
     const title = isOwn
       ? `You repaid ${group.formatAccount(counterparty)}`

@@ -13,7 +13,7 @@ import { describeReason } from "./states.js";
 /** @import { Group } from "./group.js" */
 /** @typedef {Schemas["DebtsView"]} Debts */
 
-/** With this memo or none, the node lists an expense that one member bears wholly as a repayment. */
+/** If its memo starts with this, the node lists an expense that one member bears wholly as a repayment. */
 export const REPAYMENT_MEMO = "Cash repayment";
 const MAX_LISTED_SHARES = 8;
 /** @type {Parameters<typeof createBadge>[0]} */

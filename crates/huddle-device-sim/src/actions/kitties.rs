@@ -31,7 +31,7 @@ pub fn split_expense(world: &mut World) -> Option<()> {
 pub fn answer_expense(world: &mut World) -> Option<()> {
     let (_, device, group) = world.choose_membership(is_kitty)?;
     let is_continuation = |(each, status): &(GroupIndex, Status)| *each == group && status.continuation.is_some();
-    if world.list_statuses(device).iter().any(is_continuation) && world.rng.random_bool(0.7) {
+    if world.list_statuses(device).iter().any(is_continuation) && world.rng.random_bool(0.5) {
         return cancel_expense(world, device, group);
     }
     let requests = world.query_group(device, group, |each| each.read(|engine, _| engine.list_payment_requests()))?;

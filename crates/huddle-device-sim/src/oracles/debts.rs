@@ -6,12 +6,14 @@ mod completeness;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use huddle_engine::{CountedVersion, DebtsView, EntryKind, EntryResult, EntryView, Phase, Request, Status};
-use huddle_types::PublicKey;
+use huddle_engine::{
+    CountedVersion, DebtsView, Engine, EntryKind, EntryResult, EntryView, ExpenseView, Phase, Request, Status,
+};
+use huddle_types::{EntryOrigin, EntryTag, PublicKey};
 
 use self::completeness::{find_missing_group, find_unlisted_request, list_joined_groups, list_neighboring_groups};
 use super::convergence::{GroupState, get_group_state};
-use crate::history::History;
+use crate::history::{History, Submission};
 use crate::world::{DeviceId, GroupIndex, World};
 
 const ORACLE: &str = "debts";
@@ -160,41 +162,58 @@ fn list_debts(history: &History, author: Option<PublicKey>, id: &str) -> Option<
     Some(debtors.map(|debtor| (debtor, author, total / (participants.len() + guest_count) as u64)).collect())
 }
 
+/// Returns the id that [`ExpenseView`] gives to the expense of `submission`.
+fn compute_expense_id(world: &World, submission: &Submission) -> String {
+    let [_, tag, ..] = Engine::compute_submission_fingerprints(submission.id.clone(), submission.request.clone());
+    let (group, author) = (world.groups[submission.group].id, world.users[submission.user].key);
+    ExpenseView::compute_id(&EntryOrigin { group, author, tag: EntryTag(tag) })
+}
+
+/// Removes the shares that `sender` pays, declines or withdraws.
+fn close_shares(shares: &mut Vec<Debt>, sender: Option<PublicKey>) {
+    shares.retain(|&(debtor, creditor, _)| debtor != sender && creditor != sender);
+}
+
 /// Computes the positions from the requests that users sent and the shown entries of each group below its length. Returns
-/// `None` if a cancellation or a refund was carried, whose entry does not show its effect.
-fn replay_entries(world: &World, lengths: &[(GroupIndex, u64)]) -> Option<Nets> {
+/// `None` if a refund or the payment of a share was carried, whose entry does not show its payee.
+fn replay_entries(world: &mut World, lengths: &[(GroupIndex, u64)]) -> Option<Nets> {
     let history = &world.history;
-    let get_author = |entry: &EntryView| entry.account.as_ref().and_then(|account| account.key);
-    let (mut nets, mut applied_ids, mut copies) = (Nets::new(), BTreeSet::new(), BTreeMap::new());
+    let (mut nets, mut applied_ids, mut cancellations) = (Nets::new(), BTreeSet::new(), Vec::new());
+    // Both are by submission id.
+    let (mut expenses, mut copies) = (BTreeMap::new(), BTreeMap::new());
     for &(group, length) in lengths {
-        let mut shares = BTreeMap::new();
-        for entry in
-            history.iter_entries(group).filter(|each| each.position < length && each.result == EntryResult::Applied)
-        {
-            let author = get_author(entry);
+        let is_applied = |entry: &&EntryView| entry.position < length && entry.result == EntryResult::Applied;
+        for entry in history.iter_entries(group).filter(is_applied) {
+            let (author, id) = (entry.account.as_ref().and_then(|account| account.key), entry.reference.as_str());
             match entry.kind {
                 EntryKind::Transfer => add_debt(&mut nets, author, entry.counterparty.as_ref()?.key, entry.amount?),
-                EntryKind::Request => _ = shares.insert(entry.position, list_debts(history, author, &entry.reference)?),
-                EntryKind::Carried => {
-                    _ = copies.insert(&entry.reference, list_debts(history, author, &entry.reference)?)
-                }
+                EntryKind::Request => _ = expenses.insert(id, list_debts(history, author, id)?),
+                EntryKind::Carried if entry.amount.is_none() => cancellations.push((id, author)),
+                EntryKind::Carried => _ = copies.insert(id, list_debts(history, author, id)?),
                 _ => {}
             }
             if matches!(entry.kind, EntryKind::Transfer | EntryKind::Request) {
-                applied_ids.insert(&entry.reference);
+                applied_ids.insert(id);
             }
-            if let Some(open) = entry.request_position.and_then(|position| shares.get_mut(&position))
+            let expense = entry.request_position.and_then(|position| history.entries.get(&(group, position)));
+            if let Some(shares) = expense.and_then(|expense| expenses.get_mut(expense.reference.as_str()))
                 && matches!(entry.kind, EntryKind::Transfer | EntryKind::CancelRequest)
             {
-                open.retain(|&(debtor, creditor, _)| debtor != author && creditor != author);
+                close_shares(shares, author);
             }
         }
-        shares
-            .into_values()
-            .flatten()
-            .for_each(|(debtor, creditor, amount)| add_debt(&mut nets, debtor, creditor, amount));
     }
-    let counted = copies.into_iter().filter(|(id, _)| !applied_ids.contains(id)).flat_map(|(_, debts)| debts);
-    counted.for_each(|(debtor, creditor, amount)| add_debt(&mut nets, debtor, creditor, amount));
+    expenses.extend(copies.into_iter().filter(|(id, _)| !applied_ids.contains(id)));
+    for &(expense_id, sender) in &cancellations {
+        let submission = history.submissions.iter().find(|each| compute_expense_id(world, each) == expense_id)?;
+        expenses.get_mut(submission.id.as_str()).into_iter().for_each(|shares| close_shares(shares, sender));
+    }
+    expenses
+        .into_values()
+        .flatten()
+        .for_each(|(debtor, creditor, amount)| add_debt(&mut nets, debtor, creditor, amount));
+    if !cancellations.is_empty() {
+        world.count("checked.debts.carried_cancellation");
+    }
     Some(nets)
 }

@@ -66,7 +66,7 @@ impl DebtReport {
             return Vec::new();
         }
         let mut entries = self.own_pending_entries.clone();
-        if self.rank.0 == target.rank.0 {
+        if self.is_unshared() {
             let is_final = |position| position < self.final_length;
             let expenses = self
                 .debts
@@ -80,17 +80,23 @@ impl DebtReport {
         entries
     }
 
+    fn is_unshared(&self) -> bool {
+        !self.rank.1
+    }
+
     /// Returns the amount and the memo of `entry`, and `reason`, for a message about the entries that were not entered again.
     pub fn describe_missing_copy(entry: &CarriedEntry, reason: &str, currency: &Currency) -> String {
         let (amount, memo) = describe_carried_entry(entry);
         describe_entry(amount, memo, reason, currency)
     }
 
-    /// Describes the own pending requests whose effect is not known, and of which `target` has no copy.
-    pub fn describe_undecided_requests(&self, target: &Self, currency: &Currency) -> Vec<String> {
+    /// Describes the pending requests of the own `key` that do not count now, and of which `target` has no copy. Entries that
+    /// this node lacks may still make them apply.
+    pub fn describe_uncounted_requests(&self, key: &PublicKey, target: &Self, currency: &Currency) -> Vec<String> {
         let lacks_copy =
             |row: &&EntryRow| target.debts.iter_copies().all(|(origin, _)| *origin != row.get_origin(self.debts.group));
-        let rows = self.undecided_requests.iter().filter(lacks_copy);
+        let rejected = self.provisional_entries.iter().filter(|row| row.reason.is_some() && row.amount.is_some());
+        let rows = self.undecided_requests.iter().chain(rejected).filter(|row| row.author == *key).filter(lacks_copy);
         rows.map(|row| describe_entry(row.amount, &row.reference, row.reason.as_deref().unwrap_or_default(), currency))
             .collect()
     }

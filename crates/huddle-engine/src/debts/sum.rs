@@ -179,6 +179,9 @@ impl ViewBuilder<'_> {
 }
 
 impl ExpenseView {
+    /// Starts the memo of a cash repayment.
+    pub const REPAYMENT_MEMO: &str = "Cash repayment";
+
     /// Returns the `id` of the expense with this `origin`.
     pub fn compute_id(origin: &EntryOrigin) -> String {
         format!("{:.12}", Hash::compute("huddle/expense-id", origin))

@@ -50,6 +50,11 @@ impl GroupReader<'_> {
             report.provisional_entries.extend(author.and_then(|author| EntryRow::from_entry(author, entry)));
         }
         report.provisional_entries.extend(invalid_requests);
+        // A checkpoint may have skipped the records of expenses that are not reported yet.
+        let skipped_positions = final_length + withheld.len() as u64..self.node.ledger.log().length();
+        let skipped =
+            report.debts.iter_expenses().filter(|each| each.position.is_some_and(|at| skipped_positions.contains(&at)));
+        report.provisional_entries.extend(Vec::from_iter(skipped.map(EntryRow::from_expense)));
         let is_own = |entry: &&EntryRecord| {
             entry.account == self.node.get_own_id() && entry.rejection.is_none() && entry.tag != EntryTag::NONE
         };

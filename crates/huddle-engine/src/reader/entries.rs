@@ -2,13 +2,12 @@
 
 use huddle_store::Result as StoreResult;
 use huddle_types::{
-    AccountId, Amount, EntryRecord, GroupId, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason,
+    AccountId, Amount, CarriedAction, EntryRecord, LogRecord, Operation, Position, Purpose, RecordBody, RemovalReason,
     SaleTerms, Transfer,
 };
 
 use super::GroupReader;
-use crate::debts::is_repayment;
-use crate::{AccountLabel, EntryKind, EntryResult, EntryView, SubmissionId, format_order_number};
+use crate::{AccountLabel, EntryKind, EntryResult, EntryView, ExpenseView, SubmissionId, format_order_number};
 
 fn get_removal_code(reason: RemovalReason) -> &'static str {
     match reason {
@@ -74,9 +73,11 @@ fn get_purpose(record: &LogRecord) -> Purpose {
     }
 }
 
-fn find_linked_group(record: &LogRecord) -> Option<GroupId> {
+/// Returns the id of the group that `record` links, or of the expense that it cancels without a position.
+fn find_carried_subject(record: &LogRecord) -> Option<String> {
     let Operation::Carried(carried) = &record.as_entry()?.operation else { return None };
-    carried.as_link().map(|(group, _)| group)
+    let expense_id = (carried.action == CarriedAction::Cancel).then(|| ExpenseView::compute_id(&carried.origin));
+    carried.as_link().map(|(group, _)| group.to_string()).or(expense_id)
 }
 
 /// A customer without an account is known by its name and the key of its first ticket or top-up.
@@ -132,7 +133,7 @@ impl GroupReader<'_> {
             account,
             counterparty,
             amount,
-            reference: find_linked_group(record).map_or_else(|| reference.to_owned(), |group| group.to_string()),
+            reference: find_carried_subject(record).unwrap_or_else(|| reference.to_owned()),
             order_number: self.find_sale_position(position, record)?.map(format_order_number),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             refunded_amount: self.node.find_refunded_amount(position, record)?,
@@ -192,7 +193,7 @@ impl GroupReader<'_> {
             Operation::Expense(expense) => {
                 let (request, total) = (&expense.split.request, expense.split.total);
                 let guest_amounts = expense.guest_shares.iter().map(|share| share.amount);
-                let recipient = request.shares.first().filter(|share| is_repayment(total, share.amount, &request.memo));
+                let recipient = request.shares.first().filter(|share| share.amount == total);
                 let amount = guest_amounts.fold(request.sum_shares(), Amount::saturating_add);
                 (recipient.map(|share| share.debtor), Some(amount), request.memo.as_str())
             }

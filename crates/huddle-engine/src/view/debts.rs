@@ -65,7 +65,7 @@ pub struct ContinuationView {
     pub first_group_prefix: String,
     /// 1 if it continues the first group, 2 if it continues a continuation of that, and so on.
     pub generation: u8,
-    /// Whether this device founded the group and is its only voter. Any other group of that generation supersedes it.
+    /// Whether this device founded the group, and nobody has joined it. Any other group of that generation supersedes it.
     #[serde(default)]
     pub is_unshared: bool,
 }
@@ -74,7 +74,7 @@ impl ContinuationView {
     pub(crate) fn new(ledger: &Ledger, own_key: &PublicKey) -> Option<Self> {
         let Lineage { id, generation } = ledger.genesis().find_continued_lineage()?;
         let is_unshared =
-            ledger.genesis().founder == *own_key && ledger.roster().voters.iter().all(|voter| voter.key == *own_key);
+            ledger.genesis().founder == *own_key && !ledger.iter_accounts().any(|account| account.key != *own_key);
         Some(Self { first_group_prefix: id.to_string(), generation, is_unshared })
     }
 
@@ -166,7 +166,7 @@ pub struct ExpenseView {
     pub reference: String,
     /// The expense, including the author's own part.
     pub total: u64,
-    /// Whether it records cash that the author gave to its only debtor.
+    /// Whether one member bears all of it and its `reference` starts with "Cash repayment".
     pub is_repayment: bool,
     /// The shares that count.
     pub open_shares: Vec<ExpenseShareView>,

@@ -28,7 +28,7 @@ pub enum EntryKind {
     /// `account` makes `counterparty` a host.
     AppointHost,
     /// `account` asks others to pay it `amount` in all, or records an expense of which others, guests included, owe
-    /// `amount`. For a cash repayment, `counterparty` is its recipient.
+    /// `amount`. If one account bears all of an expense, such as a cash repayment, it is the `counterparty`.
     Request,
     /// `account` withdraws or declines a payment request.
     CancelRequest,
@@ -64,8 +64,8 @@ pub enum EntryKind {
     Barrier,
     /// `account` gives up a request without executing it. The entry is always rejected, and `reason` says why.
     Void,
-    /// `account` enters a pending entry of an earlier group again, or cancels its part of an expense there. It affects who
-    /// owes whom, and no balance.
+    /// `account` enters a pending entry of an earlier group again, or cancels its part of the expense whose id is the
+    /// `reference`. It affects who owes whom, and no balance.
     Carried,
     /// `account` names another group of this kitty, such as its continuation. `reference` is that group's id.
     Link,

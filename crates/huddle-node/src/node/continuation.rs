@@ -117,7 +117,7 @@ impl Node {
         let (mut problems, mut submitted) = (Vec::new(), Vec::new());
         for (earlier, _) in kitty.groups.iter().filter(|(_, status)| target_status.continues_group(status)) {
             let report = read_debt_report(earlier, &[])?;
-            problems.extend(report.describe_undecided_requests(&target_report, &currency));
+            problems.extend(report.describe_uncounted_requests(&target_status.key, &target_report, &currency));
             for entry in report.list_missing_copies(&target_status.key, &target_report) {
                 match submit_copy(target, &entry) {
                     Ok(id) => submitted.push((id, entry)),

@@ -69,7 +69,7 @@ async fn rejected_payment_whose_copy_counts_is_reported_as_counted() {
     ben.process.kill().await.unwrap();
 }
 
-/// Bugs 2320, 2322, 2323 and 2324.
+/// Bugs 2320, 2322, 2323, 2324 and 2835.
 #[tokio::test]
 async fn history_and_cancellations_state_what_happened() {
     let network = Network::start().await;
@@ -78,6 +78,10 @@ async fn history_and_cancellations_state_what_happened() {
     ann.run_line("repay Ben 4").await;
     let entries = ann.run_line("history --limit 2").await["entries"].take();
     assert_eq!((&entries[0]["counterparty"]["name"], &entries[1]["amount"]), (&json!("Ben"), &json!(2000)));
+
+    ann.run_line("split 5 Ben").await;
+    let expenses = ann.run_line("debts").await["expenses"].take();
+    assert_eq!([1, 2].map(|index| expenses[index]["is_repayment"].clone()), [true, false]);
 
     ben.run_line(format!("pay-request {}", ann.run_line("split 90 --memo Dinner").await["position"])).await;
     ann.wait_for_balance(3000).await;

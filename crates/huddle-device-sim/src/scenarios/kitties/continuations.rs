@@ -55,7 +55,7 @@ impl World {
         DebtsView::sum_groups(&Vec::from_iter(exports.iter().map(read_report)), None)
     }
 
-    fn try_continue(&mut self, user: UserId, group: GroupIndex) -> Result<(), &'static str> {
+    pub(super) fn try_continue(&mut self, user: UserId, group: GroupIndex) -> Result<(), &'static str> {
         let group_id = self.groups[group].id;
         let result = self.call_node(self.users[user].device, "continue", "", |node| {
             node.continue_group(&node.get_group(group_id)?).map(drop)
@@ -127,23 +127,28 @@ fn member_who_has_heard_of_a_continuation_founds_no_second_one() {
     assert_eq!(world.try_continue(BEN, KITTY), Err("already_continued"));
 }
 
-/// Bug 2308.
+/// Bugs 2308 and 2834.
 #[test]
 fn expenses_and_declines_of_an_unshared_continuation_follow_their_author() {
-    let mut world = lose_quorum_after_split();
-    world.set_partition(&[BEN], Some(2));
-    let (shared, unshared) = (world.continue_kitty(ANN, KITTY), world.continue_kitty(BEN, KITTY));
-    cancel_expense(&mut world, BEN, unshared);
-    let participants = vec![Participant { account: world.users[BEN].key, weight: 1 }];
-    let guests = vec![Guest { name: "Gus".to_owned(), weight: 1 }];
-    let request = Request::SplitWithGuests { total: 12, participants, guests, reference: String::new() };
-    world.submit_request(BEN, unshared, "taxi", request);
-    world.set_partition(&[BEN], Some(1));
-    join_group_as(&mut world, BEN, shared).unwrap();
-    world.advance_time(TIMEOUT);
-    assert_eq!(world.continue_kitty(BEN, KITTY), shared);
-    world.advance_time(TIMEOUT);
-    assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(6, true); 2]);
+    for is_later_generation in [false, true] {
+        let mut world = lose_quorum_after_split();
+        world.set_partition(&[BEN], Some(2));
+        let (mut shared, unshared) = (world.continue_kitty(ANN, KITTY), world.continue_kitty(BEN, KITTY));
+        if is_later_generation {
+            shared = world.continue_kitty(ANN, shared);
+        }
+        cancel_expense(&mut world, BEN, unshared);
+        let participants = vec![Participant { account: world.users[BEN].key, weight: 1 }];
+        let guests = vec![Guest { name: "Gus".to_owned(), weight: 1 }];
+        let request = Request::SplitWithGuests { total: 12, participants, guests, reference: String::new() };
+        world.submit_request(BEN, unshared, "taxi", request);
+        world.set_partition(&[BEN], Some(1));
+        join_group_as(&mut world, BEN, shared).unwrap();
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.continue_kitty(BEN, KITTY), shared);
+        world.advance_time(TIMEOUT);
+        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(6, true); 2]);
+    }
 }
 
 /// Bugs 2310 and 2311.
@@ -207,4 +212,23 @@ fn statement_of_another_kitty_does_not_stand_in_for_the_first_group() {
     world.dissolve_kitty(other);
     let view = world.sum_statements(&[(ANN, other), (ANN, continuation)]);
     assert!(view.is_provisional && view.lacks_earlier_group);
+}
+
+/// Bugs 2831 and 2836.
+#[test]
+fn link_and_withdrawal_pass_the_pending_leaves_of_all_who_continue() {
+    for member_count in [4, 5] {
+        let mut world = form_kitty(member_count);
+        world.set_partition(&[ANN, BEN], Some(1));
+        world.submit_split(BEN, KITTY, "lunch", 40, &[BEN, CLEO]);
+        [ANN, BEN].into_iter().for_each(|user| world.run_on_group(user, KITTY, Group::leave));
+        world.advance_time(TIMEOUT);
+        let continuation = world.continue_with_ben();
+        let withdrawal = world.read_debts(BEN, continuation).expenses[0].cancel_request.clone().unwrap();
+        world.submit_request(BEN, continuation, "cancel", withdrawal);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[ANN, BEN], None);
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.read_net(CLEO, BEN), (0, true), "{member_count} members");
+    }
 }

@@ -232,3 +232,40 @@ fn dissolution_at_the_revival_follows_the_expenses_that_another_voter_holds() {
         }
     }
 }
+
+/// Bug 2837. Ben goes as soon as Ann counts his expense, and the others then suspend both.
+#[test]
+#[should_panic(expected = "bug 2837")]
+fn expense_that_another_member_has_counted_outlasts_its_event() {
+    let mut world = form_kitty(7);
+    world.set_partition(&[ANN, BEN], Some(1));
+    world.submit_split(BEN, KITTY, "dinner", 40, &[ANN, BEN]);
+    let deadline = world.scheduler.get_time() + TIMEOUT;
+    while world.read_net(ANN, BEN).0 == 0 {
+        assert!(world.scheduler.get_time() < deadline);
+        world.advance_time(Duration::from_millis(10));
+    }
+    world.stop_device(world.users[BEN].device);
+    world.submit_split(CLEO, KITTY, "busy", 2, &[CLEO, DEV]);
+    world.expect_within_timeout(|world| world.run_on_group(CLEO, KITTY, Group::get_status).voter_count == 5);
+    revive_without_ben(&mut world);
+    assert_eq!(world.read_net(CLEO, BEN), (20, false), "bug 2837");
+}
+
+/// Bug 2833.
+#[test]
+fn payment_that_another_pending_one_funds_counts_and_an_unfunded_one_is_reported() {
+    let mut world = lose_quorum();
+    let limit = world.run_on_group(ANN, KITTY, Group::get_status).settings.credit_limit;
+    let submit_payment = |world: &World, payer, payee: usize, amount: u64| {
+        let request = Request::Transfer { payee: world.users[payee].key, amount, reference: String::new() };
+        world.submit_request(payer, KITTY, "rent", request);
+    };
+    submit_payment(&world, ANN, CLEO, limit + 20);
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!(world.try_continue(ANN, KITTY), Err("entries_not_entered"));
+    submit_payment(&world, BEN, ANN, 30);
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!(world.try_continue(ANN, KITTY), Ok(()));
+    assert_eq!(world.read_debts(ANN, KITTY).carried_entries.len(), 1);
+}
