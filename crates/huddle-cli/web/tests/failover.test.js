@@ -139,14 +139,14 @@ test("after a failover, order numbers differ, new staff can join, and leaving ha
   const { failover_group_id: failoverId } = await customer.runJson(`buy ${code} 7`);
   await waitForItem(page, "Sales", "7.00 EUR");
 
-  await selectTab(page, "More");
-  await clickButton(page, "Add a staff device");
+  await clickButton(page, "Add staff");
   const invite = await page.getByRole("textbox", { name: "Invite text" }).inputValue();
   assert.equal((await (await addDevice()).runJson(`join ${invite} --name=Nia`)).group_id, failoverId);
   await clickButton(page, "Close");
 
   await till.startNode();
   await waitUntil(async () => (await till.runJson("groups")).groups.length === 2);
+  await selectTab(page, "More");
   await clickButton(page, "Leave the group");
   await submitForm(page);
   await waitUntil(async () => (await staff.runJson(`status --group=${failoverId}`)).phase === "left");
