@@ -11,3 +11,5 @@
 - **Cost.** Two new messages in wire version 5. The refusal of an invite or ticket takes one more round trip, and waits while there is no quorum.
   A restored member that has left keeps its radio on until it has heard a quorum, after each start.
 - **Limit.** The attestation is weaker than an ordered entry: it can miss an entry that is final at no voter of the attesting quorum.
+
+**Second fix.** A voter now answers only after a barrier of its own, so its length covers every entry that was final anywhere at the query. A query therefore wakes an idle group.

@@ -8,3 +8,6 @@
 - **Tests.** `backup_does_not_repeat_a_finished_leave`, `leave_after_a_restore_follows_the_rejoin_of_the_lost_store`.
 - **Cost.** A backup's leave waits while no member holds those entries. Repeating `leave` ends the wait.
 - **Not covered.** An old device with its own counter does not count as restored. If it stopped during a leave, it may still repeat it; this was not tried.
+
+**Second fix.** An old device now treats a leave from before its start like a backup's, once a checkpoint shows entries of another store.
+`old_device_that_stopped_during_a_leave_does_not_repeat_it_after_a_checkpoint` failed before it. The status reports the leave as withdrawn.

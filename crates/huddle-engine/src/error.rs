@@ -51,6 +51,10 @@ pub enum Error {
     #[error("this device can join with a ticket only after its leave as a member has finished; retry later")]
     LeavePending,
     #[error(
+        "this device keeps its vote in the group {group_name:?}, which could stop for good: too few of its other voters have answered, and they may be moving too; retry once they are awake, in range and on their new devices"
+    )]
+    VotersUnavailable { group_name: String },
+    #[error(
         "a purchase at this vendor's stall {0} is pending and may be paid already; ask the vendor, and to pay again leave that stall first"
     )]
     PurchasePending(huddle_types::GroupId),
@@ -193,6 +197,7 @@ impl Error {
             Self::Refused(error) => (error.get_code(), ErrorClass::Conflict),
             Self::NotMember => ("not_member", ErrorClass::Conflict),
             Self::LateSaleUndisplayed { .. } => ("late_sale_undisplayed", ErrorClass::Conflict),
+            Self::VotersUnavailable { .. } => ("voters_unavailable", ErrorClass::Retryable),
             Self::LeavePending => ("leave_pending", ErrorClass::Retryable),
             Self::PurchasePending(_) => ("purchase_pending", ErrorClass::Conflict),
             Self::TicketUnconfirmed => ("ticket_unconfirmed", ErrorClass::Conflict),

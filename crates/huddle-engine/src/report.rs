@@ -27,8 +27,6 @@ pub(crate) struct Report {
     pub head: LogHead,
     pub height: Height,
     pub roster: Roster,
-    /// The ledger's roster when the node last fell asleep. No state is published from then until it has caught up again.
-    roster_at_sleep: Option<Roster>,
     pub members: BTreeMap<AccountId, MemberView>,
     /// Includes the archived accounts, which `members` omits.
     pub account_count: u32,
@@ -53,7 +51,6 @@ impl Report {
             head: compute_head(ledger),
             height: ledger.height(),
             roster: ledger.roster().clone(),
-            roster_at_sleep: None,
             members: BTreeMap::new(),
             account_count: 0,
             own_nonce: 0,
@@ -70,16 +67,6 @@ impl Report {
     /// Returns the reported log length, and whether a statement is retained.
     fn get_version(&self) -> (u64, bool) {
         (self.head.length, matches!(self.retained_statement, Some(Some(_))))
-    }
-
-    /// Records the roster with which a node that has caught up falls asleep. It may be the first without this voter.
-    pub fn record_sleep(&mut self, ledger: &Ledger) {
-        self.roster_at_sleep = Some(ledger.roster().clone());
-    }
-
-    /// Returns the latest roster that the status may show.
-    pub fn get_status_roster(&self) -> &Roster {
-        self.roster_at_sleep.as_ref().filter(|roster| roster.epoch > self.roster.epoch).unwrap_or(&self.roster)
     }
 
     /// Returns whether one of `accounts` is new to clients.

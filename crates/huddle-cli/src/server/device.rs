@@ -68,7 +68,9 @@ async fn confirm_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
 /// Give up this device's votes, before its data directory moves to another device
 #[utoipa::path(post, path = "/v1/retire-device", tag = "node", responses((status = OK, body = GroupList)))]
 async fn retire_device(node: State<Node>) -> ApiResult<Json<GroupList>> {
-    node.retire_device()?;
+    let retiring_node = node.0.clone();
+    // It waits for the other voters' answers.
+    tokio::task::spawn_blocking(move || retiring_node.retire_device()).await.expect("retiring does not panic")?;
     Ok(list_groups(node, Query(GroupQuery::default())).await)
 }
 

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use huddle_engine::SubmissionState;
+use huddle_engine::{Phase, SubmissionState};
 use huddle_node::Node;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::TIMEOUT;
 use super::rosters::{KITTY, STEP_INTERVAL, create_kitty, create_kitty_with_latency};
+use crate::actions::membership::{create_invite, join_group_as};
 use crate::disk;
 use crate::world::{DeviceId, User, UserId, World};
 
@@ -121,4 +122,48 @@ fn replaced_device_that_returns_from_out_of_range_pays_and_leaves_the_vote_to_it
         assert!(world.try_payment(old_user, 0, TIMEOUT).is_some(), "{voter_count} voters, is_restart {is_restart}");
         assert_eq!(world.get_kitty_status(0).epoch, epoch, "{voter_count} voters, is_restart {is_restart}");
     }
+}
+
+/// Bug 2409.
+#[test]
+fn retirement_is_refused_if_the_group_would_not_recover() {
+    for (voter_count, mover_count) in [(2, 2), (3, 3), (4, 2), (5, 3), (7, 7)] {
+        let mut world = create_kitty(0, voter_count);
+        let retire = |&user: &UserId| world.query_node(world.users[user].device, Node::retire_device).unwrap().is_ok();
+        let (retired, refused): (Vec<_>, Vec<_>) = (0..mover_count).partition(retire);
+        assert_eq!(retired.first(), Some(&0), "{voter_count} voters");
+        retired.into_iter().for_each(|user| _ = world.move_user(user));
+        assert!(world.try_payment(0, 1, TIMEOUT).is_some(), "{voter_count} voters");
+
+        for user in refused {
+            world.expect_within_timeout(|world| {
+                (0..voter_count).all(|each| world.get_kitty_status(each).phase == Phase::Voting)
+            });
+            world.advance_time(STEP_INTERVAL);
+            world.run_on_node(user, Node::retire_device);
+            world.move_user(user);
+            assert!(world.try_payment(user, 0, TIMEOUT).is_some(), "user{user} of {voter_count}");
+        }
+    }
+}
+
+/// Bug 2411.
+#[test]
+fn restored_voter_says_that_too_many_stores_are_lost_if_the_others_can_get_no_ledger() {
+    let mut world = create_kitty(0, 3);
+    world.save_backup(0);
+    world.request_leave(1);
+    world.expect_within_timeout(|world| world.get_kitty_status(1).phase == Phase::Left);
+    join_group_as(&mut world, 1, KITTY).unwrap();
+    (0..25).for_each(|_| _ = world.try_payment(0, 1, TIMEOUT).unwrap());
+    let invite = create_invite(&mut world, KITTY).unwrap();
+    (1..3).for_each(|user| world.stop_device(world.users[user].device));
+    world.restore_backup(0);
+    for user in 1..3 {
+        let device = world.users[user].device;
+        disk::copy_key(&world.devices[device].directory, &world.devices[device].directory);
+        world.start_device(device, None);
+        world.run_on_node(user, |node| node.join_group(&invite, ""));
+    }
+    world.expect_within_timeout(|world| world.get_notice_code(0).as_deref() == Some("too_few_intact_voters"));
 }

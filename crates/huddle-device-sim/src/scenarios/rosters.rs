@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, Phase, Request, Status, SubmissionState};
+use huddle_engine::{Engine, MemberState, Phase, Request, Status, SubmissionState};
 use huddle_node::Group;
 use huddle_radio::{Partition, RadioConfig, RadioFault};
-use huddle_types::{PeerId, get_quorum};
+use huddle_types::{Medium, PeerId, get_quorum};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use super::TIMEOUT;
+use super::{TIMEOUT, create_world};
 use crate::Rng;
 use crate::actions::membership::{create_invite, join_group_as};
-use crate::setup::{add_kitty, add_user, create_world_with_radio};
+use crate::setup::{add_kitty, add_user, add_vendor_with_staff, create_world_with_radio};
 use crate::world::{GroupIndex, UserId, World};
 
 pub(super) const KITTY: GroupIndex = 0;
@@ -212,5 +212,67 @@ fn any_quorum_of_the_roster_makes_progress_after_random_sleeps_partitions_joins_
             present.sort_by_key(|user| leavers.contains(user));
             present
         });
+    }
+}
+
+/// Bug 2414.
+#[test]
+fn status_of_a_sleeper_lists_the_voters_of_its_list_of_members() {
+    for seed in 0..4 {
+        let mut world = create_kitty(seed, 12);
+        let sleepers = Vec::from_iter(5..12);
+        world.request_sleep(&sleepers);
+        for user in sleepers {
+            let members = world.run_on_group(user, KITTY, |group| group.read(|engine, _| Ok(engine.list_members())));
+            let voter_count = members.iter().filter(|member| member.state == MemberState::Voter).count();
+            assert_eq!(world.get_kitty_status(user).voters.len(), voter_count, "seed {seed}, user{user}");
+        }
+    }
+}
+
+/// Bug 2832. The member that asks for a vote is a joiner, or was suspended while it ran out of range.
+#[test]
+fn old_events_of_an_absent_voter_admit_no_absent_member() {
+    for voter_count in [5, 6] {
+        assert_progress(6, voter_count, |world| {
+            let invite = create_invite(world, KITTY).unwrap();
+            if voter_count == 6 {
+                world.set_partition(&[5], Some(2));
+                world.submit_payment(0, 1);
+                world.expect_within_timeout(|world| world.get_kitty_status(0).voters.len() == 5);
+                world.advance_time(STEP_INTERVAL);
+            } else {
+                add_user(world, None);
+            }
+            world.set_partition(&[0, 1, 5], Some(1));
+            if voter_count == 5 {
+                world.run_on_node(5, |node| node.join_group(&invite, "joiner"));
+            }
+            world.advance_time(2 * STEP_INTERVAL);
+            world.submit_payment(1, 0);
+            world.advance_time(STEP_INTERVAL);
+            vec![0, 2, 3, 4]
+        });
+    }
+}
+
+/// Bug 2603.
+#[test]
+fn stall_ends_if_its_staff_leave_together_while_one_device_is_lost() {
+    for (gap_ms, outage_s) in [(0, 0), (0, 8), (300, 8), (1000, 0), (1000, 8)] {
+        let mut world = create_world(Medium::Broadcast, 0.0);
+        add_vendor_with_staff(&mut world, |_| 4);
+        world.expect_within_timeout(|world| (0..4).all(|user| world.get_kitty_status(user).phase == Phase::Voting));
+        world.advance_time(STEP_INTERVAL);
+        world.stop_device(world.users[3].device);
+        world.advance_time(Duration::from_secs(outage_s));
+        for user in (0..3).rev() {
+            world.request_leave(user);
+            world.advance_time(Duration::from_millis(gap_ms));
+        }
+        let has_ended =
+            |world: &World, user| matches!(world.get_kitty_status(user).phase, Phase::Left | Phase::Dissolved);
+        let have_ended = world.wait_until(2 * TIMEOUT, |world| (0..3).all(|user| has_ended(world, user)));
+        assert!(have_ended, "gap_ms {gap_ms}, outage_s {outage_s}");
     }
 }

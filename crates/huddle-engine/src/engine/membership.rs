@@ -104,6 +104,7 @@ impl Engine {
                 self.restart_participation();
             }
         }
+        self.membership.record_leave_request();
         self.update_phase();
         Ok(())
     }
@@ -259,6 +260,7 @@ impl Engine {
     }
 
     pub(super) fn queue_departure(&mut self) {
+        with_context!(self, |context| self.membership.queue_retirement_marker(context, &mut self.outbox));
         let can_pass_requests = self.can_leave_with_pending_requests();
         match self.membership.find_departure(&self.planner(), can_pass_requests, || self.needs_notice()) {
             Some(Operation::Leave) if self.await_ticket_blocks() => {}
@@ -272,7 +274,7 @@ impl Engine {
 
     fn check_departure(&mut self) -> bool {
         with_context!(self, |context| {
-            self.membership.check_departure(context, &mut self.outbox, &mut build_probe_inputs!(self))
+            self.membership.check_departure(context, &mut self.outbox, &self.gossip, &mut build_probe_inputs!(self))
         })
     }
 
@@ -290,6 +292,7 @@ impl Engine {
     }
 
     pub(super) fn update_phase(&mut self) {
+        with_context!(self, |context| self.membership.update_retirement_check(context, &self.gossip));
         if self.is_archive() {
             return self.membership.mark_archived();
         }
@@ -308,9 +311,6 @@ impl Engine {
             false => (false, self.count_needed_voters(self.now)),
         };
         if phase == Phase::Asleep && self.membership.get_phase() != Phase::Asleep {
-            if self.is_caught_up() {
-                self.report.record_sleep(&self.ledger);
-            }
             self.membership.record_sleep(self.freshness.is_ready());
             self.freshness.set_ready(false);
         }
@@ -338,6 +338,8 @@ impl Engine {
         // During a commit the notice is not queued yet. `min_voters` can keep a voter in the roster of an idle group.
         let is_needed_awake = self.membership.is_sleep_requested()
             && (self.needs_notice()
+                // Clients keep the last reported state during the sleep, and its roster must show the suspension.
+                || self.is_caught_up() && self.report.roster.epoch != self.ledger.roster().epoch
                 || self.ticket_blocks.has_unordered_block(self.node())
                 || self.creator.get_voter().is_some() && !self.order.is_idle(&self.consensus));
         let inputs =

@@ -48,7 +48,7 @@ impl Engine {
 
     /// Returns a summary of this node and its group.
     pub fn get_status(&self, now: Instant) -> Status {
-        let roster = self.report.get_status_roster();
+        let roster = &self.report.roster;
         let missing_voters = if self.is_archive() {
             Vec::new()
         } else {

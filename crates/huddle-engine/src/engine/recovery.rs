@@ -14,7 +14,7 @@ use crate::outbox::SubmissionIndex;
 use crate::signer::counter::{StoreCheck, find_redone_end_nonce};
 use crate::signer::negotiation::{Need, list_voter_ids};
 use crate::statements::load_ledger;
-use crate::{Result, StoreNotice};
+use crate::{Error, Result, StoreNotice};
 
 impl Engine {
     /// Starts proving that this node holds every entry that is final at any member now. That wakes an idle group.
@@ -30,8 +30,27 @@ impl Engine {
         self.freshness.has_passed_barrier(self.now, barrier)
     }
 
+    /// Starts checking that the group recovers from [`Self::retire_store`]. That wakes an idle group, and takes at most 5 s.
+    pub fn start_retirement_check(&mut self, now: Instant) {
+        self.begin_call(now);
+        self.membership.start_retirement_check(self.now);
+        self.submissions.mark_stale();
+        self.update_phase();
+    }
+
+    /// Returns whether that check has passed. Fails with [`VotersUnavailable`](Error::VotersUnavailable) if too few other
+    /// voters have answered. A [`StatusChanged`](crate::Notification::StatusChanged) follows its end.
+    pub fn has_passed_retirement_check(&self) -> Result<bool> {
+        match self.membership.get_retirement_result() {
+            Some(false) => Err(Error::VotersUnavailable { group_name: self.ledger.genesis().name.to_string() }),
+            result => Ok(result.is_some()),
+        }
+    }
+
     /// Gives up this device's voter ids and halts, because its member moves to another device. If it starts again, it
     /// vouches in no renewal. The only voter of a roster keeps its id, since no other device could get one.
+    ///
+    /// Call it just after [`Self::has_passed_retirement_check`], or the group may stop for good.
     pub fn retire_store(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         if self.node().is_only_renewal_voter() || self.ledger.is_closed() {

@@ -24,6 +24,7 @@ use crate::outbox::{ChainHead, ClientRequest, Intent, OpenRequests};
 use crate::pending_pool::exchange::ExchangeInputs;
 use crate::planner::check_amount;
 use crate::reader::sales::build_late_refund_id;
+use crate::signer::counter::get_outbox_end;
 use crate::submissions::{Attempt, DeferredRequests};
 use crate::ticket_blocks::list_replaced_tickets;
 use crate::ticket_returns::DueReturn;
@@ -401,6 +402,10 @@ impl Engine {
         if !head.is_some_and(|head| head == self.node().get_chain_head() || self.outbox.leads_to_head(head)) {
             self.local.unknown_entries_end = ledger.log().length();
             if head.is_none() || head != self.renewal.find_renewed_head(self.node(), &self.signer) {
+                if head.is_some() {
+                    let end_nonce = get_outbox_end(self.node(), &self.outbox);
+                    with_context!(self, |context| self.membership.record_foreign_entries(context, end_nonce));
+                }
                 self.signer.record_foreign_request(self.ledger.next_voter_id());
             }
         } else if let Some(head) = head {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use huddle_gossip::Gossip;
-use huddle_types::{MAX_VOTERS, Operation};
+use huddle_types::{Account, MAX_VOTERS, Operation, Voter};
 
 use super::requests::may_have_superseded_request;
 use super::{Membership, ProbeInputs, find_pending_operation};
@@ -14,6 +14,8 @@ use crate::planner::Planner;
 
 /// The interval between `Resume` entries above the ledger's rate limit. In an idle group only they advance its block time.
 const RESUME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval between the roll calls of a stall's voter that waits for another one to stay.
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What other components know of a node that may ask for a vote.
 pub(crate) struct VoteSignals<'a> {
@@ -77,7 +79,9 @@ impl Membership {
         // A `Leave` waits for earlier requests, and only a current node can refuse one.
         let must_become_current = !node.status.is_fresh && outbox.iter_unassigned().next().is_some();
         let is_departing = self.is_sleep_requested() || node.local.is_leaving && !must_become_current;
-        if is_departing || !needs_voter_id(node, outbox, signals) {
+        let needs_vote = !is_departing && needs_voter_id(node, outbox, signals);
+        self.resume_probe.update_observation(node, needs_vote);
+        if !needs_vote {
             return false;
         }
         // In an idle group, one voter's broken chain can pass for a backlog that never ends. But a sent `Join` wakes the
@@ -106,12 +110,29 @@ impl Membership {
     }
 
     /// Returns whether to sign the result of [`Self::find_departure`] now. Otherwise it schedules another call.
-    pub fn check_departure(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
+    pub fn check_departure(
+        &mut self,
+        context: &mut Context,
+        outbox: &mut Outbox,
+        gossip: &Gossip,
+        inputs: &mut ProbeInputs,
+    ) -> bool {
         let (node, roster) = (context.node(), context.ledger.roster());
         let is_in_quorum = node.status.signing_voter.is_some() && !inputs.is_chain_broken;
         // If the quorum is the whole roster, the certificate of the change shows that each remaining voter is present.
-        let needs_probe = is_in_quorum && roster.get_quorum() < roster.voters.len();
-        !needs_probe || self.departure_probe.check_quorum(context, outbox, inputs)
+        if !is_in_quorum || roster.get_quorum() == roster.voters.len() {
+            return true;
+        }
+        // A stall passes its vote on or dissolves only from one open voter. An absent one would keep all leavers in the roster.
+        if node.local.is_leaving && node.get_vendor_key().is_some() {
+            let is_open = |voter: &&Voter| node.ledger.get_account(voter.account).is_some_and(Account::is_open);
+            if !self.roll_call.list_available_voters(node, gossip).iter().any(is_open) {
+                self.roll_call.start_call(context, outbox, ROLL_CALL_INTERVAL);
+                context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.period)));
+                return false;
+            }
+        }
+        self.departure_probe.check_quorum(context, outbox, inputs)
     }
 
     /// Returns the `Leave` or `Suspend` that the client has asked for, if it is the account's next entry. A `Leave` follows

@@ -6,10 +6,12 @@ mod phase;
 mod presence_check;
 mod quorum_probe;
 pub(crate) mod requests;
+mod retirement;
+mod roll_call;
 
 use std::time::Duration;
 
-use huddle_types::{Instant, Operation};
+use huddle_types::{Instant, LogRecord, Operation, Position};
 
 pub(crate) use self::entries::{VoteSignals, needs_notice};
 pub(crate) use self::join::{JoinState, delete_fallback_invites, save_fallback_invite};
@@ -17,6 +19,8 @@ pub(crate) use self::phase::{PhaseInputs, find_terminal_phase, is_cancelled_join
 use self::presence_check::PresenceCheck;
 pub(crate) use self::quorum_probe::ProbeInputs;
 use self::quorum_probe::QuorumProbe;
+use self::retirement::RetirementCheck;
+use self::roll_call::RollCall;
 use crate::Phase;
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
@@ -37,6 +41,10 @@ pub(crate) struct Membership {
     presence_check: PresenceCheck,
     resume_probe: QuorumProbe,
     departure_probe: QuorumProbe,
+    roll_call: RollCall,
+    retirement_check: RetirementCheck,
+    /// Whether the client has asked to leave since this node started.
+    has_new_leave: bool,
     /// Present while a node that has left fetches later entries, such as refunds.
     refresh_deadline: Option<Instant>,
     /// Whether a wake has started such a fetch.
@@ -60,6 +68,9 @@ impl Default for Membership {
             presence_check: PresenceCheck::default(),
             resume_probe: QuorumProbe::default(),
             departure_probe: QuorumProbe::default(),
+            roll_call: RollCall::default(),
+            retirement_check: RetirementCheck::default(),
+            has_new_leave: false,
             refresh_deadline: None,
             is_refreshed: false,
             was_ready: false,
@@ -98,6 +109,12 @@ impl Membership {
     /// Discards the running probes of the quorum, because this node has slept or was paused since their start.
     pub fn reset_probes(&mut self) {
         (self.resume_probe, self.departure_probe) = Default::default();
+        self.roll_call.end_call();
+    }
+
+    /// Records that the log has `record` at `position`.
+    pub fn record_marker(&mut self, now: Instant, position: Position, record: &LogRecord) {
+        self.roll_call.record_entry(now, position, record);
     }
 
     /// Uses `operation`, a `Join` or a `Barrier` that was queued at `now`, as the probe for the next `Resume`.

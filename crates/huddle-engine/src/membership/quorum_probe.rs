@@ -19,6 +19,8 @@ use crate::outbox::Outbox;
 /// A node that learns later that its probe was ordered may have missed an outage since. Each such probe doubles the timeout.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
+/// Events that are ordered within this time of a node's return may be old ones that it has only just fetched.
+const REPLAY_TIME: Duration = Duration::from_secs(3);
 
 /// What a probe needs from the other components.
 pub(crate) struct ProbeInputs<'a> {
@@ -42,6 +44,8 @@ pub(super) struct QuorumProbe {
     /// What the running probe waits for, and when it started.
     running: Option<(Target, Instant)>,
     backoff_exponent: u32,
+    /// Since when this node has followed a [large roster](is_large_roster_addition) that it waits to enter.
+    observing_since: Option<Instant>,
 }
 
 fn is_probe_entry(operation: &Operation) -> bool {
@@ -49,7 +53,7 @@ fn is_probe_entry(operation: &Operation) -> bool {
 }
 
 /// Returns whether this key is outside a roster that retains no sleeper and can lose a voter. The ledger then adds it only if
-/// the heard voters are a quorum without it, so the probe need only show that the roster is recent.
+/// the heard voters are a quorum without it, so it is enough that they are ordering now.
 fn is_large_roster_addition(NodeView { ledger, key, .. }: NodeView) -> bool {
     let min_voters = ledger.genesis().min_voters.max(Genesis::DEFAULT_MIN_VOTERS);
     ledger.roster().voters.len() > min_voters.into() && ledger.roster().find_voter_by_key(&key).is_none()
@@ -70,10 +74,19 @@ impl QuorumProbe {
         }
     }
 
+    /// Records whether this node `needs_vote`. In a slow group it can then observe the quorum sooner than it can probe it.
+    pub fn update_observation(&mut self, node: NodeView, needs_vote: bool) {
+        let has_recent_ledger = node.status.is_fresh || matches!(self.running, Some((Target::OrderedEntry, _)));
+        let is_observing = needs_vote && has_recent_ledger && is_large_roster_addition(node);
+        self.observing_since = is_observing.then(|| self.observing_since.unwrap_or(node.now));
+    }
+
     /// Returns whether a probe was ordered before its timeout, and consumes it. Otherwise it starts or continues one, and
     /// schedules another call.
     pub fn check_quorum(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
-        if context.status.is_fresh && is_large_roster_addition(context.node()) {
+        if self.observing_since.is_some_and(|since| context.progress.ordered_at >= Some(since + REPLAY_TIME))
+            && context.progress.is_ordering(context.now)
+        {
             *self = Self::default();
             return true;
         }
@@ -90,10 +103,8 @@ impl QuorumProbe {
             Target::OrderedEntry => true,
         };
         if let Some((_, started_at)) = self.running.take_if(|(target, _)| is_ordered(target)) {
-            if is_large_roster_addition(context.node())
-                || context.now - started_at <= PROBE_TIMEOUT * (1 << self.backoff_exponent)
-            {
-                self.backoff_exponent = 0;
+            if context.now - started_at <= PROBE_TIMEOUT * (1 << self.backoff_exponent) {
+                *self = Self::default();
                 return true;
             }
             self.backoff_exponent = MAX_BACKOFF_EXPONENT.min(self.backoff_exponent + 1);

@@ -13,7 +13,7 @@ use crate::node_view::NodeView;
 use crate::outbox::Outbox;
 use crate::{Error, MembershipRequest, Phase, Result};
 
-/// Has a row only in a store that was restored or has replaced a lost one.
+/// Has a row only in a store that was restored, has replaced a lost one, or has found entries of another store.
 const REQUEST_ORIGIN: Table<(), RequestOrigin> = Table::new("engine.request_origin");
 /// Has a row from when another store's join ends an unfinished leave until the client's next join or leave.
 const SUPERSEDED_LEAVE: Table<(), ()> = Table::new("engine.superseded_leave");
@@ -51,7 +51,8 @@ pub(crate) fn replace_target(context: &mut Context, target: Target) -> Target {
 }
 
 pub(crate) fn get_origin(node: NodeView) -> Option<RequestOrigin> {
-    node.status.is_restored.then(|| node.store.get_row(&REQUEST_ORIGIN, &()).ok().flatten())?
+    let may_have_row = node.status.is_restored || node.local.unknown_entries_end > 0;
+    may_have_row.then(|| node.store.get_row(&REQUEST_ORIGIN, &()).ok().flatten())?
 }
 
 fn replace_origin(context: &mut Context, origin: Option<RequestOrigin>) -> Option<RequestOrigin> {
@@ -174,6 +175,20 @@ pub(crate) fn drop_superseded_request(context: &mut Context, outbox: &Outbox, en
 }
 
 impl Membership {
+    pub fn record_leave_request(&mut self) {
+        self.has_new_leave = true;
+    }
+
+    /// Treats a leave from before this node's start like that of a backup, because a checkpoint shows that another store has
+    /// continued the account since. This store had assigned the nonces below `end_nonce`.
+    pub fn record_foreign_entries(&self, context: &mut Context, end_nonce: Nonce) {
+        let node = context.node();
+        let was_verified = node.status.is_verified || node.status.is_replaced;
+        if node.local.is_leaving && !self.has_new_leave && was_verified && get_origin(node).is_none() {
+            record_restore(context, Some(end_nonce));
+        }
+    }
+
     /// Returns whether this device has left the group or is leaving it.
     pub fn needs_rejoin(&self, node: NodeView) -> bool {
         self.phase == Phase::Left

@@ -28,10 +28,14 @@ impl VoterRenewal {
         if std::mem::replace(&mut self.had_lost_sole_voter, has_lost_sole_voter) != has_lost_sole_voter {
             context.push_effect(Effect::StatusChanged);
         }
-        if context.node().is_only_renewal_voter()
-            && signer.has_lost_voter_id(context.node())
-            && context.check_timer(self.loss_reports.get_report_time())
-        {
+        let node = context.node();
+        let report_time = if node.has_ledger() {
+            (node.is_only_renewal_voter() && signer.has_lost_voter_id(node))
+                .then(|| self.loss_reports.get_report_time())
+        } else {
+            (!node.is_customer()).then(|| self.loss_reports.get_joiner_report_time(node.now))
+        };
+        if context.check_timer(report_time) {
             let report = self.loss_reports.create_report(context.now, context.ledger.group(), context.secret_key);
             context.set_deadline(Some(self.loss_reports.get_report_time()));
             context.send_message(Recipient::All, report);
@@ -143,13 +147,7 @@ impl VoterRenewal {
         sender: Sender,
         signature: &Signature,
     ) {
-        self.loss_reports.handle_report(
-            context.now,
-            (sender.peer, signature),
-            context.ledger,
-            gossip,
-            context.verifier,
-        );
+        self.loss_reports.handle_report(context.now, (sender, signature), context.ledger, gossip, context.verifier);
     }
 
     /// Returns the key of the only voter, if that is another member and has reported a lost store.

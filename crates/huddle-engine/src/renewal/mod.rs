@@ -102,6 +102,7 @@ impl VoterRenewal {
             need: self.assess_need(node, signer, lost_sole_voter),
             own_state: self.announcer.get_own_state(),
             lost_sole_voter,
+            reporters: self.loss_reports.iter_reporters(node.now).collect(),
             refusal: self.refusal.map(|(_, error)| error),
             is_unconfirmed: self.unconfirmed_cut.is_some(),
             is_ambiguous: self.is_ambiguous,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::{Ledger, RenewalError};
+use huddle_ledger::{Ledger, RenewalError, StoreStatus, Support, assess_support};
 use huddle_types::PublicKey;
 
 use crate::StoreNotice;
@@ -17,6 +17,8 @@ pub(super) struct Situation<'a> {
     pub need: Need,
     pub own_state: Option<&'a VoterState>,
     pub lost_sole_voter: Option<PublicKey>,
+    /// The voters that have reported a lost store instead of announcing it.
+    pub reporters: Vec<PublicKey>,
     /// Why this voter has refused a cut.
     pub refusal: Option<RenewalError>,
     /// Whether the renewal waits for this device's user.
@@ -36,9 +38,10 @@ pub(super) fn build_notice(
     situation: Situation,
 ) -> Option<StoreNotice> {
     let Situation {
-        need,
+        mut need,
         own_state,
         lost_sole_voter,
+        reporters,
         refusal,
         is_unconfirmed,
         is_ambiguous,
@@ -52,7 +55,14 @@ pub(super) fn build_notice(
         Vec::from_iter(accounts.map(|account| format!("{} (account {})", account.name, account.id.0))).join(", ")
     };
     let lost = negotiation.collect_resumes(view);
-    let lost_names = list_names(&|key| lost.contains_key(key) || Some(*key) == lost_sole_voter);
+    let lacks_ledger = |key: &PublicKey| need == Need::Renewal && reporters.contains(key) && !states.contains_key(key);
+    let is_lost = |key: &PublicKey| lost.contains_key(key) || Some(*key) == lost_sole_voter || lacks_ledger(key);
+    let lost_names = list_names(&is_lost);
+    if need == Need::Renewal
+        && assess_support(view.roster, |key| StoreStatus::from_loss(is_lost(key))) == Support::Insufficient
+    {
+        need = Need::Unsafe;
+    }
     let refusing_names = list_names(&|key| states.get(key).is_some_and(|state| state.is_refused));
     let is_awaited =
         |key: &PublicKey| states.get(key).is_some_and(|state| state.confirmation == UserConfirmation::Awaited);

@@ -79,7 +79,7 @@ pub(crate) enum StoreCheck {
     },
 }
 
-fn get_outbox_end(node: NodeView, outbox: &Outbox) -> Nonce {
+pub(crate) fn get_outbox_end(node: NodeView, outbox: &Outbox) -> Nonce {
     node.get_final_nonce() + outbox.iter_operations(node.get_final_nonce()).count() as Nonce
 }
 

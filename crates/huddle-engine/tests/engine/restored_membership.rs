@@ -617,3 +617,22 @@ fn backup_does_not_sign_a_payment_again_that_was_withdrawn_after_it_was_signed()
     assert_eq!(get_view(&scenario).unwrap().reason.as_deref(), Some("store_restored"));
     scenario.assert_outcome(true);
 }
+
+/// Bug 148. The old device has its own counter, so its store is not a backup.
+#[test]
+fn old_device_that_stopped_during_a_leave_does_not_repeat_it_after_a_checkpoint() {
+    let mut scenario = Scenario::with_member();
+    scenario.complete_payment("earlier");
+    let (now, backup) = (scenario.network.now, scenario.create_backup());
+    scenario.network.devices[MEMBER].engine.leave(now).unwrap();
+    let old_disk = scenario.network.replace_device(MEMBER, backup.into());
+    scenario.wait_for_phase(Phase::Voting);
+    scenario.request_leave();
+    scenario.wait_for_phase(Phase::Left);
+    scenario.request_join();
+    scenario.wait_for_phase(Phase::Voting);
+    (0..40).for_each(|index| scenario.complete_payment(&index.to_string()));
+    scenario.network.replace_device(MEMBER, old_disk);
+    scenario.assert_outcome(true);
+    assert_eq!(scenario.get_withdrawn_request(), Some(MembershipRequest::Leave));
+}

@@ -48,11 +48,27 @@ impl Node {
 
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group
     /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
+    ///
+    /// It blocks for up to 5 s while each group's other voters answer, and fails with `voters_unavailable` in one that might
+    /// not recover without them.
     /// The device then signs no challenge and no blocks, until its data directory moves back.
     pub fn retire_device(&self) -> Result<()> {
-        // The new device gets only the export.
-        self.device.context.store.sync_export()?;
-        self.device.context.store.set_retired(true)?;
-        self.list_groups().iter().map(|group| group.update(Engine::retire_store)).fold(Ok(()), Result::and)
+        let groups = self.list_groups();
+        let start_check = |engine: &mut Engine, now| Ok(()).inspect(|()| engine.start_retirement_check(now));
+        let start_results = Vec::from_iter(groups.iter().map(|group| group.update(start_check)));
+        let await_check = |(group, start_result): (&Group, Result<()>)| {
+            start_result?;
+            group.block_on(group.wait_until(|engine| Ok(engine.has_passed_retirement_check()?.then_some(()))))
+        };
+        let results = Vec::from_iter(groups.iter().zip(start_results).map(await_check));
+        // A device that every group has refused stays as it was.
+        if results.is_empty() || results.iter().any(Result::is_ok) {
+            // The new device gets only the export.
+            self.device.context.store.sync_export()?;
+            self.device.context.store.set_retired(true)?;
+        }
+        let retire_group =
+            |(group, result): (&Group, Result<()>)| result.and_then(|()| group.update(Engine::retire_store));
+        groups.iter().zip(results).map(retire_group).fold(Ok(()), Result::and)
     }
 }

@@ -1,0 +1,64 @@
+//! Checks that the group recovers if this voter retires its store. A voter that is not heard may have retired too.
+
+use huddle_gossip::Gossip;
+use huddle_ledger::get_max_lost_count;
+use huddle_types::Instant;
+
+use super::Membership;
+use super::roll_call::CALL_TIMEOUT;
+use crate::context::{Context, Effect};
+use crate::node_view::NodeView;
+use crate::outbox::Outbox;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RetirementCheck {
+    /// It has failed, or none was started.
+    #[default]
+    Failed,
+    Running {
+        deadline: Instant,
+    },
+    Passed,
+}
+
+/// Returns whether a retirement would give up a voter id that the group counts on.
+fn has_needed_vote(node: NodeView) -> bool {
+    node.status.voter.is_some() && node.fault.is_none() && !node.is_only_renewal_voter() && !node.ledger.is_dissolved()
+}
+
+impl Membership {
+    pub fn start_retirement_check(&mut self, now: Instant) {
+        self.roll_call.end_call();
+        self.retirement_check = RetirementCheck::Running { deadline: now + CALL_TIMEOUT };
+    }
+
+    /// Returns whether the last check has passed, or `None` while it runs.
+    pub fn get_retirement_result(&self) -> Option<bool> {
+        let check = self.retirement_check;
+        (!matches!(check, RetirementCheck::Running { .. })).then_some(check == RetirementCheck::Passed)
+    }
+
+    /// Queues the marker of a running check, if that is due.
+    pub fn queue_retirement_marker(&mut self, context: &mut Context, outbox: &mut Outbox) {
+        if self.get_retirement_result().is_none() && has_needed_vote(context.node()) {
+            self.roll_call.start_call(context, outbox, CALL_TIMEOUT);
+        }
+    }
+
+    /// Ends a running check once a quorum or a renewal can replace this voter and all that are not available, or at its timeout.
+    pub fn update_retirement_check(&mut self, context: &mut Context, gossip: &Gossip) {
+        let RetirementCheck::Running { deadline } = self.retirement_check else { return };
+        let (node, roster) = (context.node(), context.ledger.roster());
+        let lost_count = roster.voters.len() - self.roll_call.list_available_voters(node, gossip).len();
+        let max_lost_count = get_max_lost_count(roster).max(roster.voters.len() - roster.get_quorum());
+        self.retirement_check = if !has_needed_vote(node) || lost_count <= max_lost_count {
+            RetirementCheck::Passed
+        } else if context.check_timer(deadline) {
+            RetirementCheck::Failed
+        } else {
+            return;
+        };
+        self.roll_call.end_call();
+        context.push_effect(Effect::StatusChanged);
+    }
+}
