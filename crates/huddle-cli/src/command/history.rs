@@ -43,9 +43,7 @@ impl HistoryCommand {
             let cursor = self.from.unwrap_or(group.status.log_head.length);
             return follow_entries(&group, StreamQuery { scope, cursor }).await;
         }
-        if group.status.is_visit {
-            super::purchases::warn_without_tickets(super::purchases::fetch_refunds(&group).await)?;
-        }
+        super::purchases::fetch_visit_refunds(&group).await?;
         let limit = usize::from(self.limit);
         let query = EntryQuery { scope, order: Order::Descending, cursor: self.before, limit: Some(limit) };
         let mut page = group.client.read_entries(query).await?;

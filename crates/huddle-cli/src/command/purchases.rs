@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use huddle_api::PurchaseQuery;
-use huddle_engine::{CustomerSummary, NextAction, PageQuery, PurchaseState, PurchaseView};
+use huddle_engine::{CustomerSummary, NextAction, PageQuery, PurchaseState, PurchaseView, Status};
 use huddle_types::Currency;
 
 use super::context::{Context, GroupContext};
@@ -56,7 +56,11 @@ fn format_purchase(view: &PurchaseView) -> Result<[String; 6]> {
     state.extend(
         (view.refunded_amount > 0).then(|| format!(", {} refunded", currency.format_money(view.refunded_amount))),
     );
-    state.extend(view.duplicate_of.as_ref().map(|id| format!(", PAID TWICE with {id}: ask the staff for a refund")));
+    state.extend(
+        view.duplicate_of
+            .as_ref()
+            .map(|id| format!(", PAID TWICE with {id}: if it was one order, ask the staff for a refund")),
+    );
     Ok([
         format_time(view.unix_time_ms),
         format!("{} ({:.8})", view.stall_name, view.group_id),
@@ -106,11 +110,22 @@ pub fn warn_without_tickets<T>(result: huddle_api::Result<T>) -> huddle_api::Res
 }
 
 /// Asks the visited stall `group` for its refunds and missing results. Returns whether it told the refunds within 3 s.
-pub async fn fetch_refunds(group: &GroupContext) -> huddle_api::Result<bool> {
+async fn fetch_refunds(group: &GroupContext) -> huddle_api::Result<bool> {
     match group.client.list_accounts_after_barrier().await {
         Err(error) if error.get_code() == huddle_engine::Error::NotCaughtUp.get_code() => Ok(false),
         result => result.map(|_| true),
     }
+}
+
+/// Calls [`fetch_refunds`] if `group` is a stall that the device has paid without an account, even if it has one now.
+pub async fn fetch_visit_refunds(group: &GroupContext) -> huddle_api::Result<()> {
+    let Status { is_visit, is_current, stall, .. } = &group.status;
+    // At a stall whose store is current, only such a purchase keeps the balance from being so.
+    let is_member = group.status.is_participating() && *is_current && stall.is_some();
+    if *is_visit || is_member && !group.client.get_balance().await?.is_current {
+        warn_without_tickets(fetch_refunds(group).await)?;
+    }
+    Ok(())
 }
 
 /// Runs `wake` at the visited stall `group`.

@@ -18,6 +18,8 @@ pub fn show_wallet_url(context: &Context) -> Result<()> {
 pub async fn fetch_balance(group: &GroupContext, timeout: TimeoutOption) -> Result<Balance> {
     if group.status.phase == Phase::Left || group.status.is_visit {
         super::purchases::warn_without_tickets(group.client.wake().await)?;
+    } else {
+        super::purchases::fetch_visit_refunds(group).await?;
     }
     timeout.poll_request(async || group.client.get_balance().await, |balance| !balance.is_refreshing).await
 }

@@ -215,9 +215,7 @@ impl ExportCommand {
             format: self.format.unwrap_or(default_format),
         };
         let group = context.connect_group().await?;
-        if group.status.is_visit {
-            super::purchases::fetch_refunds(&group).await?;
-        }
+        super::purchases::fetch_visit_refunds(&group).await?;
         let mut response = group.client.export_entries(query).await?;
         let is_current = response.headers().get(IS_CURRENT_HEADER).is_none_or(|value| value == "true");
         let mut file = self.output_file.as_deref().map(OutputFile::create).transpose()?;

@@ -85,8 +85,15 @@ async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiR
         return refresh_visit(group, deadline).await;
     }
     if timeout.is_zero() {
-        return Ok(group.wait_for_barrier().await?);
-    }
+        group.wait_for_barrier().await?
+    } else {
+        wait_for_engine_barrier(group, deadline).await?
+    };
+    // The account's entries lack the refunds of the purchases that the device has made without it.
+    if group.has_visit() { refresh_visit(group, deadline).await } else { Ok(()) }
+}
+
+async fn wait_for_engine_barrier(group: &Group, deadline: Instant) -> ApiResult<()> {
     let barrier = group.update(|engine, now| Ok(engine.request_barrier(now)))?;
     // The engine sends no notification for a barrier that passes after its own timeout.
     loop {

@@ -191,3 +191,14 @@ test("a visit's export has a refund that no command has fetched, and its barrier
   till.isIsolated = false;
   await waitUntil(async () => (await customer.runJson("balance")).is_current);
 });
+
+test("`balance` fetches the refund of a purchase from before the device joined the stall", async (context) => {
+  const { till, customer, code } = await openStall(context, ["10", "20"]);
+  const { position } = await customer.runJson(`buy ${code} 10`);
+  await customer.runLine(`buy ${await till.runLine("invite --stall --with-ledger")} 1`);
+  await till.runLine(`refund ${position}`);
+  await waitUntil(async () => {
+    const { is_current: isCurrent } = await customer.runJson("balance");
+    return isCurrent && (await customer.runJson("ticket list"))[0].remaining === 1000;
+  });
+});

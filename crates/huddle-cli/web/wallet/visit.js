@@ -54,7 +54,7 @@ export async function fetchPurchases(groupId) {
  */
 export function createDoubleChargeNotice(purchase) {
   const order = `Order ${purchase.order_number} for ${formatMoney(purchase.amount, purchase)}`;
-  const text = `${order} repeats a payment that another till of “${purchase.stall_name}” took too. Ask the staff for a refund.`;
+  const text = `${order} repeats a payment that another till of “${purchase.stall_name}” took too. If it was one order, ask the staff for a refund.`;
   return createNotice({ tone: "rejected", icon: "warning", title: "You were charged twice", text });
 }
 

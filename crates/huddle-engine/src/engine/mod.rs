@@ -10,7 +10,6 @@ mod membership;
 mod ordering;
 mod queries;
 mod recovery;
-mod repeated_sales;
 mod start;
 mod submissions;
 
@@ -26,11 +25,10 @@ use huddle_gossip::{Gossip, OutgoingFrame};
 use huddle_ledger::Ledger;
 use huddle_link::{Link, LinkEvent, Recipient, Sender, TrafficClass};
 use huddle_store::{Commit, Result as StoreResult, Store, StoreError};
-use huddle_types::{Instant, Medium, PeerId, PublicKey, SecretKey, Transmit, Verifier, codec};
+use huddle_types::{Instant, Medium, OrderKey, PeerId, Position, PublicKey, SecretKey, Transmit, Verifier, codec};
 use rand::rngs::ChaCha20Rng;
 
 pub use self::hook::{Hook, HookContext};
-pub use self::repeated_sales::{OrderSale, RepeatedSale, SaleScan};
 use crate::arrivals::Arrivals;
 use crate::beacons::Beacons;
 use crate::block_list_sync::BlockListSync;
@@ -65,7 +63,7 @@ use crate::tables::{LOCAL_STATE, LocalState};
 use crate::ticket_blocks::TicketBlocks;
 use crate::ticket_returns::TicketReturns;
 use crate::till::Till;
-use crate::{Error, Fault, Notification, Phase, Result, TicketStore};
+use crate::{Error, Fault, Notification, OrderSale, Phase, RepeatedSale, Result, SaleScan, TicketStore};
 
 const STORAGE_FAULT_CODE: &str = "storage_failed";
 
@@ -240,6 +238,29 @@ impl Engine {
     fn begin_call(&mut self, now: Instant) {
         self.has_input = true;
         self.advance_clock(now);
+    }
+
+    /// Reads up to `limit` records that the store holds and `scan` has not, and returns the order of each applied sale request.
+    /// Also returns whether more are left. Records that clients do not see yet are read again, because a failed commit undoes them.
+    pub fn scan_order_keys(&self, scan: &mut SaleScan, limit: u64) -> Result<(Vec<(OrderKey, Position)>, bool)> {
+        self.reader().scan_order_keys(scan, limit)
+    }
+
+    /// Returns the applied sale request at `position`, if the store holds one.
+    pub fn find_order_sale(&self, position: Position) -> Result<Option<OrderSale>> {
+        self.reader().find_order_sale(position)
+    }
+
+    /// Returns the last argument of [`Self::set_repeated_sales`].
+    pub fn get_repeated_sales(&self) -> &BTreeMap<Position, RepeatedSale> {
+        self.late_sales.get_repeated_sales()
+    }
+
+    /// Sets, by position, the sales whose order has another one. [`Self::list_late_sales`] then has the excess ones. They are not stored.
+    pub fn set_repeated_sales(&mut self, now: Instant, sales: BTreeMap<Position, RepeatedSale>) {
+        self.begin_call(now);
+        self.late_sales.set_repeated_sales(sales);
+        self.commits.notify_status_change();
     }
 
     /// Returns whether the engine sends and receives. A [`Notification::StatusChanged`] follows each change.

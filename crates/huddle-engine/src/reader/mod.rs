@@ -5,6 +5,7 @@ pub(crate) mod diagnostics;
 mod entries;
 mod log;
 pub(crate) mod lost_stores;
+pub(crate) mod orders;
 pub(crate) mod payment_requests;
 pub(crate) mod sales;
 mod submissions;

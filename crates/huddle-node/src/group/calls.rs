@@ -32,7 +32,8 @@ impl Group {
         self.read(|engine, now| Ok(engine.get_status(now).fault.is_some_and(|fault| fault.code == "join_rejected")))
     }
 
-    pub(crate) fn has_visit(&self) -> bool {
+    /// Returns whether the device has used this stall's customer code, even if it has a store of the stall too.
+    pub fn has_visit(&self) -> bool {
         self.is_visit() || self.0.context.store.lock_tables().is_visit_listed(self.0.id)
     }
 
