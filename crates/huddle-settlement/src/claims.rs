@@ -1,18 +1,18 @@
 //! Turns a settlement into the lines of a batch, and sets the earlier payments against them.
 //!
 //! Invariant: value that was paid in one line is not paid in another. It moves between lines when the operator registers a
-//! stall or reissues a ticket, and when a founder spends takings.
+//! stall or reissues a ticket. Takings that a founder can still pay to others are not paid yet.
 
 use std::collections::BTreeMap;
 
-use huddle_types::{AccountId, Currency, GroupId, Name, PublicKey};
+use huddle_types::{AccountId, Currency, Name, PublicKey};
 
 use crate::replacements::find_original_keys;
 use crate::{GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
 
 impl Settlement {
     /// Iterates over the registered groups without a vendor identity, with the key and the takings of the founder of each.
-    fn iter_registered_takings<'a>(
+    pub(crate) fn iter_registered_takings<'a>(
         &'a self,
         terms: &'a Terms,
     ) -> impl Iterator<Item = (&'a GroupSettlement, PublicKey, i128)> {
@@ -31,16 +31,24 @@ impl Settlement {
         })
     }
 
-    /// Lists the groups whose takings no batch pays yet, because their founders can still spend them.
+    /// Lists the groups with takings that no batch pays yet, because their founders can still spend them.
     pub fn list_deferred_groups<'a>(&'a self, terms: &'a Terms) -> Vec<&'a GroupSettlement> {
-        let groups =
-            self.iter_registered_takings(terms).filter(|(group, _, takings)| *takings > 0 && is_deferred(group, terms));
+        let groups = self
+            .iter_registered_takings(terms)
+            .filter(|(group, _, takings)| *takings > compute_payable_takings(group, *takings, terms));
         groups.map(|(group, ..)| group).collect()
     }
 }
 
-fn is_deferred(group: &GroupSettlement, terms: &Terms) -> bool {
-    group.can_ticket_holders_vote && !group.is_closed && !terms.lost_groups.contains(&group.group)
+/// Returns the part of `takings` that the founder of `group` can no longer spend.
+fn compute_payable_takings(group: &GroupSettlement, takings: i128, terms: &Terms) -> i128 {
+    if group.is_closed || terms.lost_groups.contains(&group.group) {
+        takings
+    } else if group.restricts_ticket_value {
+        takings.min(group.drawn)
+    } else {
+        0
+    }
 }
 
 /// Returns the name of each payee of `settlement`, and what it is owed.
@@ -61,35 +69,35 @@ pub(crate) fn list_claims(
             claims.insert(payee, (Name::default(), ticket.amounts.leftover));
         }
     }
-    for (group, founder, mut takings) in settlement.iter_registered_takings(terms) {
+    // Spendable takings that an earlier batch has covered, as those of release 0.5 did, stay owed and are no overpayment.
+    let mut covered_totals: BTreeMap<(PublicKey, &Currency), i128> = BTreeMap::new();
+    for line in last.into_iter().flat_map(|batch| &batch.lines).filter(|line| line.payee.kind == PayeeKind::Stall) {
+        *covered_totals.entry((line.payee.key, &line.payee.currency)).or_default() += line.owed;
+    }
+    for (group, founder, takings) in settlement.iter_registered_takings(terms) {
+        *covered_totals.entry((founder, &group.currency)).or_default() -=
+            compute_payable_takings(group, takings, terms);
+    }
+    for (group, founder, takings) in settlement.iter_registered_takings(terms) {
         let Some((name, balance)) = claims.get_mut(&build_payee(PayeeKind::Member, founder, &group.currency, None))
         else {
             continue;
         };
         *balance -= takings;
-        let (name, payee) = (name.clone(), build_payee(PayeeKind::Stall, founder, &group.currency, Some(group.group)));
-        if is_deferred(group, terms) {
-            // What release 0.5 has paid of these takings is no overpayment.
-            let old_payee = Payee { group: None, ..payee.clone() };
-            let mut lines = last.into_iter().flat_map(|batch| &batch.lines);
-            takings =
-                takings.min(lines.find(|line| [&payee, &old_payee].contains(&&line.payee)).map_or(0, |line| line.owed));
-        }
-        claims.insert(payee, (name, takings));
+        let (name, payable) = (name.clone(), compute_payable_takings(group, takings, terms));
+        let covered_total = covered_totals.entry((founder, &group.currency)).or_default();
+        let covered = (*covered_total).clamp(0, takings - payable);
+        *covered_total -= covered;
+        claims.insert(
+            build_payee(PayeeKind::Stall, founder, &group.currency, Some(group.group)),
+            (name, payable + covered),
+        );
     }
     claims
 }
 
-/// Counts up to `max_amount` of the overpayment of line `source` as paid in line `target`, and returns how much.
-fn move_overpayment(lines: &mut [PayoutLine], [source, target]: [usize; 2], max_amount: i128) -> i128 {
-    let amount = max_amount.min(lines[source].compute_overpayment()).min(lines[target].compute_payment());
-    lines[source].paid_before -= amount;
-    lines[target].paid_before += amount;
-    amount
-}
-
-/// Sets the overpayment of each of `lines` against the others that its value may have moved to. The lines are sorted by payee.
-pub(crate) fn offset_overpayments(lines: &mut [PayoutLine], settlement: &Settlement, terms: &Terms) {
+/// Sets the overpayment of each of `lines` against the others that its value may have moved to.
+pub(crate) fn offset_overpayments(lines: &mut [PayoutLine], terms: &Terms) {
     let original_keys = find_original_keys(terms);
     let mut indices_by_owner: BTreeMap<_, Vec<usize>> = BTreeMap::new();
     for (index, PayoutLine { payee, .. }) in lines.iter().enumerate() {
@@ -102,28 +110,9 @@ pub(crate) fn offset_overpayments(lines: &mut [PayoutLine], settlement: &Settlem
     }
     for indices in indices_by_owner.values() {
         for (&source, &target) in indices.iter().flat_map(|source| indices.iter().map(move |target| (source, target))) {
-            move_overpayment(lines, [source, target], i128::MAX);
-        }
-    }
-    for (group, founder, _) in settlement.iter_registered_takings(terms) {
-        offset_spent_takings(lines, group, founder);
-    }
-}
-
-/// A founder can spend the takings that top-ups paid, also after a batch has paid them. Their recipients are not paid them again.
-fn offset_spent_takings(lines: &mut [PayoutLine], group: &GroupSettlement, founder: PublicKey) {
-    let find_line = |lines: &[PayoutLine], kind, key, id: Option<GroupId>| {
-        let payee = Payee { kind, key, currency: group.currency.clone(), group: id };
-        lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
-    };
-    let sources = [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
-    let mut spent = group.find_account(AccountId(0)).map_or(0, |account| i128::from(account.spent));
-    for account in group.accounts.iter().filter(|account| account.key != founder && account.received > 0) {
-        let Some(target) = find_line(lines, PayeeKind::Member, account.key, None) else { continue };
-        let mut received = account.received;
-        for source in sources.into_iter().flatten() {
-            let amount = move_overpayment(lines, [source, target], spent.min(received));
-            (spent, received) = (spent - amount, received - amount);
+            let amount = lines[source].compute_overpayment().min(lines[target].compute_payment());
+            lines[source].paid_before -= amount;
+            lines[target].paid_before += amount;
         }
     }
 }

@@ -272,11 +272,10 @@ impl Coverage<'_> {
     /// exactly one vendor is missing, that declaration can have no other purpose.
     fn assign_unnamed_stall(&self, settlement: &mut Settlement) {
         let unnamed =
-            Vec::from_iter(self.terms.newly_lost_groups.iter().filter(|id| !settlement.lost_stalls.contains(id)));
-        if let (&[&group], [vendor]) = (&unnamed[..], &settlement.missing_vendors[..])
+            Vec::from_iter(self.terms.unrecorded_lost_groups.iter().filter(|id| !settlement.lost_stalls.contains(id)));
+        if let ([_], [vendor]) = (&unnamed[..], &settlement.missing_vendors[..])
             && self.stalls.iter_groups(&vendor.key).next().is_none()
         {
-            settlement.lost_stalls.push(group);
             settlement.lost_vendors.append(&mut settlement.missing_vendors);
         }
     }

@@ -30,9 +30,9 @@ pub struct GroupSettlement {
     pub is_closed: bool,
     /// The number of entries in the statement.
     pub log_length: u64,
-    /// Whether its ticket holders vote, so that its founder can spend all of the takings.
+    /// See [`huddle_types::Genesis::restricts_ticket_value`].
     #[serde(skip)]
-    pub can_ticket_holders_vote: bool,
+    pub restricts_ticket_value: bool,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -187,7 +187,7 @@ impl GroupSettlement {
             currency: genesis.currency.clone(),
             is_closed: statement.is_closed(),
             log_length: statement.log().length(),
-            can_ticket_holders_vote: genesis.extension.can_ticket_holders_vote,
+            restricts_ticket_value: genesis.restricts_ticket_value(),
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,

@@ -67,9 +67,11 @@ pub struct Terms {
     /// The stalls whose staff can no longer save a statement. Their files, if any, count as final.
     pub lost_groups: BTreeSet<GroupId>,
     /// The `lost_groups` that the operator has declared in this run. If the run needs answers, the till of each counts as
-    /// lost too. If one of them is in no other input, and one vendor has no
-    /// file, it counts as that vendor's.
+    /// lost too.
     pub newly_lost_groups: BTreeSet<GroupId>,
+    /// The `newly_lost_groups` that no earlier run has recorded. If one of them is in no other input, and one vendor has no file,
+    /// it counts as that vendor's.
+    pub unrecorded_lost_groups: BTreeSet<GroupId>,
     /// The keys of the vendors that need no statement, because they have none to hand in.
     pub lost_vendors: BTreeSet<PublicKey>,
     /// The groups of [`PayoutJournal::list_groups`]. Each needs a statement.
@@ -107,7 +109,7 @@ pub struct Settlement {
     pub unlisted_vendors: Vec<Vendor>,
     /// The vendors that have no statement, and need none by the operator's decision.
     pub lost_vendors: Vec<Vendor>,
-    /// The keys of the replacements of each ticket that has several.
+    /// The keys of the replacements of each ticket that has several which the operator has not blocked.
     pub repeated_replacements: BTreeMap<PublicKey, Vec<PublicKey>>,
     /// The stalls and vendors that may have sold more than their files show. What those show is paid.
     pub stale_sources: Vec<StaleSource>,
@@ -146,9 +148,12 @@ pub fn settle(statements: Vec<VerifiedStatement>, terms: &Terms) -> Settlement {
         holds::hold_leftovers(book, &fingerprints, terms);
         replacements::reserve_excess(book, terms);
     }
-    settlement.repeated_replacements = (terms.replacements.iter().filter(|(_, tickets)| tickets.len() > 1))
-        .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
-        .collect();
+    let is_usable =
+        |ticket: &&Ticket| !terms.blocked_tickets.contains(&ticket.key) || terms.replacements.contains_key(&ticket.key);
+    settlement.repeated_replacements =
+        (terms.replacements.iter().filter(|(_, tickets)| tickets.iter().filter(is_usable).count() > 1))
+            .map(|(&lost_key, tickets)| (lost_key, tickets.iter().map(|ticket| ticket.key).collect()))
+            .collect();
     settlement.are_leftovers_final &=
         !settlement.list_incomplete_reasons().iter().any(IncompleteReason::may_hide_sales);
     Settlement { double_charges, ..settlement }
@@ -199,7 +204,7 @@ fn settle_groups(
             }
             // A group that has taken the operator's money may be a stall that the operator has forgotten to list.
             let is_funded = selection.is_funded() || top_ups.has_group(&group);
-            if is_accepted || is_funded && lost_ticket.is_none() {
+            if is_accepted || is_funded {
                 settlement.stale_sources.extend(selection.stale_since_ms.map(|known_until_ms| StaleSource {
                     id: SourceId::Stall(group),
                     name: name.clone(),

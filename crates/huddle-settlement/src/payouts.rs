@@ -148,7 +148,20 @@ impl PayoutBatch {
         self.log_lengths.keys().chain(&self.registered_groups).copied()
     }
 
-    /// Returns whether this batch pays and records nothing beyond `last`.
+    /// Returns `own_rates`. Release 0.5 recorded a stall's rate under its founder's key, which applies only to the stalls of then.
+    fn list_own_rates(&self, settlement: &Settlement, terms: &Terms) -> BTreeMap<PublicKey, CommissionRate> {
+        let mut rates = self.own_rates.clone();
+        for (group, founder, _) in settlement.iter_registered_takings(terms) {
+            let is_old_stall = self.registered_groups.is_empty() && self.log_lengths.contains_key(&group.group);
+            if let Some(&rate) = self.own_rates.get(&founder).filter(|_| is_old_stall) {
+                rates.entry(PublicKey(group.group.0)).or_insert(rate);
+                rates.remove(&founder);
+            }
+        }
+        rates
+    }
+
+    /// Returns whether this batch pays and records nothing beyond `last`, except for `own_rates`.
     fn is_covered_by(&self, last: &Self) -> bool {
         let sum_entitlements = |batch: &Self| {
             let mut totals: BTreeMap<Payee, (i128, i128)> = BTreeMap::new();
@@ -158,7 +171,7 @@ impl PayoutBatch {
             }
             totals
         };
-        (self.is_final, self.commission_rate, &self.own_rates) == (last.is_final, last.commission_rate, &last.own_rates)
+        (self.is_final, self.commission_rate) == (last.is_final, last.commission_rate)
             && is_evidence_recorded(self, last)
             && self.lines.iter().all(|line| line.compute_payment() == 0)
             && sum_entitlements(self) == sum_entitlements(last)
@@ -255,7 +268,8 @@ impl PayoutJournal {
             return Err(PayoutError::NotFinal);
         }
         let commission_rate = options.commission_rate.or(last.map(|last| last.commission_rate)).unwrap_or_default();
-        let mut own_rates = last.map(|last| last.own_rates.clone()).unwrap_or_default();
+        let mut own_rates = last.map(|last| last.list_own_rates(settlement, terms)).unwrap_or_default();
+        let has_new_rate = options.own_rates.iter().any(|(key, rate)| own_rates.get(key) != Some(rate));
         own_rates.extend(&options.own_rates);
         let mut claims =
             BTreeMap::from_iter(self.paid_totals.iter().map(|(payee, (name, _))| (payee.clone(), (name.clone(), 0))));
@@ -263,12 +277,12 @@ impl PayoutJournal {
         let mut lines = Vec::new();
         for (payee, (name, owed)) in claims {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
-            let rate = own_rates.get(&payee.get_row_key()).or(own_rates.get(&payee.key)).unwrap_or(&commission_rate);
+            let rate = own_rates.get(&payee.get_row_key()).unwrap_or(&commission_rate);
             let commission = if is_takings { rate.compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
             lines.push(PayoutLine { payee, name, owed, commission, paid_before });
         }
-        offset_overpayments(&mut lines, settlement, terms);
+        offset_overpayments(&mut lines, terms);
         lines.retain(|line| {
             (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });
@@ -285,6 +299,6 @@ impl PayoutJournal {
             contradicted_groups: BTreeSet::new(),
         };
         record_evidence(&mut batch, &settlement.evidence, terms);
-        Ok(last.is_none_or(|last| !batch.is_covered_by(last)).then_some(batch))
+        Ok(last.is_none_or(|last| has_new_rate || !batch.is_covered_by(last)).then_some(batch))
     }
 }

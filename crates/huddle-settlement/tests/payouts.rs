@@ -138,6 +138,36 @@ fn batch_of_release_0_5_is_continued() {
     assert_eq!(payments, [(Some(ids[0]), 0), (Some(ids[1]), 40)].into());
 }
 
+/// Bug 2816. Release 0.5 recorded a stall's rate under its founder's key.
+#[test]
+fn rate_of_release_0_5_stays_with_the_stall_that_had_it() {
+    let (ticket, mut statements, mut terms) = (TestSource::issue_ticket(0, VALUE), Vec::new(), create_terms());
+    let mut journal = PayoutJournal::default();
+    for index in [0, 1] {
+        let mut genesis = create_stall_genesis(0, index.into());
+        genesis.extension.vendor = None;
+        let (founder, mut stall) = (genesis.founder, TestGroup::new(genesis));
+        stall.sell(&ticket, index * 1000..(index + 1) * 1000);
+        statements.push(export_statement(&mut stall));
+        terms.registered_groups.insert(*stall.ledger.group());
+        let settlement = settle(statements.clone(), &terms);
+        let mut batch = journal.plan_batch(&settlement, &terms, &PayoutOptions::default()).unwrap().unwrap();
+        if index == 1 {
+            assert_eq!(batch.lines.iter().map(|line| line.commission).sum::<i128>(), 100);
+            return;
+        }
+        let rate: CommissionRate = "10".parse().unwrap();
+        (batch.lines[0].payee.group, batch.lines[0].commission) = (None, 100);
+        (batch.own_rates, batch.registered_groups) = ([(founder, rate)].into(), Default::default());
+        journal.append_batch(batch).unwrap();
+        let own_rates = [(huddle_types::PublicKey(stall.ledger.group().0), rate)].into();
+        assert_eq!(
+            journal.plan_batch(&settlement, &terms, &PayoutOptions { own_rates, ..Default::default() }),
+            Ok(None)
+        );
+    }
+}
+
 #[test]
 fn commission_rate_is_a_percentage() {
     for (text, expected) in

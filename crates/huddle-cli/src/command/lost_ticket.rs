@@ -180,7 +180,9 @@ impl ReissueCommand {
         write_file(&self.tickets_file, append_row(&sheet, row_index, &replacement)?)?;
         // The decisions may be in the directory of the tickets, whose lock is not reentrant.
         drop(directory_lock);
-        let losses = self.losses.select_applied(&lost_stalls, &lost_devices, &lost_vendors);
+        let mut losses = self.losses.select_applied(&lost_stalls, &lost_devices, &lost_vendors);
+        // The vendor may still open.
+        losses.lost_vendors.clear();
         self.lost
             .select_decision_file()
             .record_decisions(Decisions { blocked_tickets: decisions.blocked_tickets, ..losses });

@@ -147,7 +147,7 @@ impl PayoutCommand {
         let build_view = |line| LineView { line, pay: line.compute_payment(), overpaid: line.compute_overpayment() };
         let deferrals = report.settlement.list_deferred_groups(&report.terms).into_iter().map(|group| {
             format!(
-                "DEFERRED \"{}\" ({}): its founder can spend its takings, so they are paid once it is closed",
+                "DEFERRED \"{}\" ({}): the takings that its founder can still spend are paid once it is closed",
                 group.name, group.group
             )
         });
@@ -157,29 +157,10 @@ impl PayoutCommand {
             is_new,
             path: get_batch_path(directory, number, "csv").display().to_string(),
             lines: batch.lines.iter().map(build_view).collect(),
-            notices: report.list_notices().into_iter().chain(deferrals).chain(describe_offsets(&journal)).collect(),
+            notices: report.list_notices().into_iter().chain(deferrals).collect(),
         };
         context.output.print_value(&view, view.describe())
     }
-}
-
-/// Returns a notice for each member of the last batch whose balance was paid to a stall's founder, who then spent it.
-fn describe_offsets(journal: &PayoutJournal) -> Vec<String> {
-    let Some((batch, earlier_batches)) = journal.batches().split_last() else { return Vec::new() };
-    let mut offsets = BTreeMap::new();
-    for line in batch.lines.iter().filter(|line| line.payee.kind == PayeeKind::Member) {
-        offsets.insert((line.payee.key, &line.payee.currency), (&line.name, line.paid_before));
-    }
-    for line in earlier_batches.iter().flat_map(|batch| &batch.lines) {
-        offsets
-            .entry((line.payee.key, &line.payee.currency))
-            .and_modify(|(_, amount)| *amount -= line.compute_payment());
-    }
-    let notices = offsets.into_iter().filter(|(_, (_, amount))| *amount > 0).map(|((key, currency), (name, amount))| {
-        let amount = currency.format_money(amount);
-        format!("NOT PAID \"{name}\" ({key}): {amount} came from takings that a stall's founder was already paid, and now owes it")
-    });
-    notices.collect()
 }
 
 /// Returns the path at which the CSV file of batch `number` waits for its JSON file.
@@ -228,9 +209,19 @@ fn publish_sheets(directory: &Path, journal: &PayoutJournal, columns: &InputColu
 fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate>> {
     let mut rates = BTreeMap::new();
     let vendors = report.terms.vendors.iter().chain(&report.settlement.unlisted_vendors);
-    let stalls = report.terms.registered_groups.iter().map(|group| (PublicKey(group.0), format!("stall {group}")));
-    for (key, label) in vendors.map(|vendor| (vendor.key, format!("\"{}\"", vendor.name))).chain(stalls) {
-        for (title, cell) in report.columns.payees.iter_cells(&key).filter(|(title, _)| title.contains("commission")) {
+    let vendor_keys =
+        BTreeMap::from_iter(report.settlement.groups.iter().filter_map(|each| Some((each.group, each.vendor?))));
+    // A vendor has one rate for all of its stalls.
+    let stalls = report.terms.registered_groups.iter().map(|group| {
+        let row_key = PublicKey(group.0);
+        (row_key, vendor_keys.get(group).copied().unwrap_or(row_key), format!("stall {group}"))
+    });
+    for (row_key, key, label) in
+        vendors.map(|vendor| (vendor.key, vendor.key, format!("\"{}\"", vendor.name))).chain(stalls)
+    {
+        for (title, cell) in
+            report.columns.payees.iter_cells(&row_key).filter(|(title, _)| title.contains("commission"))
+        {
             let refuse =
                 |cause| build_error("invalid_csv", format!("column {title:?} of {label} is {cell:?}: {cause}"));
             let letters = title.replace('%', "percent").replace(|character: char| !character.is_alphanumeric(), "");
@@ -239,7 +230,10 @@ fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate
                 refuse("name it commission_percent if it holds the rate, or else omit that word")
             );
             let rate = cell.parse().map_err(refuse)?;
-            ensure!(*rates.entry(key).or_insert(rate) == rate, refuse("another column has another rate"));
+            ensure!(
+                *rates.entry(key).or_insert(rate) == rate,
+                refuse("another column or row has another rate for its payee")
+            );
         }
     }
     Ok(rates)
@@ -266,9 +260,10 @@ impl BatchView<'_> {
     fn describe(&self) -> String {
         let Self { id, number, path, .. } = self;
         if !self.is_new {
-            return format!(
-                "Nothing new to pay: batch {number} ({id:.16}), in {path}, had the same inputs. Pay that file only if you have not."
+            let text = format!(
+                "Nothing new to pay: batch {number} ({id:.16}), in {path}, had the same sales. Pay that file only if you have not."
             );
+            return Vec::from_iter([text].into_iter().chain(self.notices.iter().cloned())).join("\n");
         }
         let mut totals = BTreeMap::new();
         self.lines.iter().for_each(|each| *totals.entry(&each.line.payee.currency).or_insert(0) += each.pay);

@@ -42,14 +42,17 @@ async fn receipts_top_ups_and_conflicting_results_are_settled_from_files() {
     operator.write_file("top-ups.csv", format!("top_up\n{top_up}\n"));
     assert!(operator.run_text("verify paid.json").await.contains("purchase of 4.50 EUR"));
 
-    let settle = async |arguments: &str, exit_code| {
+    // Without --vendors and --challenge the ticket's leftover is provisional, so the exit status is always 3.
+    let settle = async |arguments: &str| {
         let line = format!("settle {arguments} --issuer {} --json", issuer.get_public_key());
-        operator.run_command(line).await.expect_json(exit_code)["currencies"][0]["totals"]["owed"].take()
+        let report = operator.run_command(line).await.expect_json(3);
+        let fields = ["stale_sources", "withheld_groups", "missing_vendors", "refused_files"];
+        let causes = Vec::from_iter(fields.into_iter().filter(|&field| !report[field].as_array().unwrap().is_empty()));
+        (report["currencies"][0]["totals"]["owed"].as_u64().unwrap(), causes)
     };
-    assert_eq!(settle("paid.json", 3).await, 450);
-    // Without --vendors and --challenge the ticket's leftover is provisional.
-    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv", 3).await, 2450);
-    assert_eq!(settle("stall.json refunded.json --output result", 3).await, 400);
+    assert_eq!(settle("paid.json").await, (450, vec!["stale_sources"]));
+    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv").await, (2450, vec![]));
+    assert_eq!(settle("stall.json refunded.json --output result").await, (400, vec!["withheld_groups"]));
     let proof_path = format!("result/proofs/conflicting-results-{}.json", stall.ledger.group());
     assert!(operator.run_text(format!("verify {proof_path}")).await.contains("with 0.50 EUR REFUNDED"));
     let line = format!("settle stall.json --issuer {} --top-ups top-ups.csv", operator.issuer);

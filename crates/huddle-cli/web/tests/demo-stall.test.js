@@ -42,5 +42,8 @@ test("two members of the demo run a stall, and settle prints the vendor's payout
   await clickButton(ann, "Closing statement");
   const path = await downloadFile(ann, "Save the statement");
   // The ticket's leftover is provisional without --vendors and --challenge.
-  await assert.rejects(runCommand("settle", path, "--issuer", issuer), { code: 3, stdout: /Tacos.*12\.50/ });
+  const failure = await runCommand("settle", path, "--issuer", issuer).catch((error) => error);
+  assert.equal(failure.code, 3);
+  assert.match(failure.stdout, /PROVISIONAL[^]*Tacos.*12\.50/);
+  assert.doesNotMatch(failure.stdout, /^(WITHHELD|STALE|NOT CLOSED|MISSING|REFUSED) "/m);
 });

@@ -34,7 +34,8 @@ fn collect_answers(world: &mut World, user: UserId, challenge: Challenge) -> Vec
     answers
 }
 
-/// Adds the decisions that `settlement` and `error` ask for, except those that `answers` show to be false.
+/// Adds the decisions that `settlement` and `error` ask for, unless `answers` show that such a stall is closed, or that
+/// such a device has answered.
 fn add_decisions(terms: &mut Terms, answers: &[VerifiedStatement], (settlement, error): (&Settlement, &PayoutError)) {
     let (mut groups, mut devices) = (Vec::<GroupId>::new(), Vec::<PublicKey>::new());
     if let PayoutError::ShorterLog { group, .. } | PayoutError::MissingReceipt(group) = error {
@@ -47,7 +48,11 @@ fn add_decisions(terms: &mut Terms, answers: &[VerifiedStatement], (settlement, 
             }
             IncompleteReason::MissingVendor(vendor) => _ = terms.lost_vendors.insert(vendor.key),
             IncompleteReason::Stale(source) => {
-                groups.extend(if let SourceId::Stall(group) = source.id { Some(group) } else { None });
+                if let SourceId::Stall(group) = source.id
+                    && !answers.iter().any(|answer| *answer.group() == group && answer.is_closed())
+                {
+                    groups.push(group);
+                }
                 groups.extend(&source.unanswered_stalls);
                 devices.extend(source.unanswered_devices.keys());
             }

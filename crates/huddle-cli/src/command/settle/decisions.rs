@@ -136,6 +136,7 @@ impl Decisions {
             terms.lost_vendors.extend(decisions.lost_vendors);
         }
         terms.newly_lost_groups.extend(&options.lost_stalls);
+        terms.unrecorded_lost_groups = &terms.newly_lost_groups - &terms.lost_groups;
         terms.lost_groups.extend(&options.lost_stalls);
         terms.lost_devices.extend(&options.lost_devices);
         terms.lost_vendors.extend(&options.lost_vendors);
@@ -167,15 +168,15 @@ pub struct LossOptions {
     #[arg(long = "lost-device", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
     pub lost_devices: Vec<PublicKey>,
     /// A vendor that has no statement to hand in, because it never opened or has lost its devices: sales that no file shows stay
-    /// on their tickets. The decision is recorded for later commands; may be repeated
+    /// on their tickets. With --challenge the decision is recorded for later commands; may be repeated
     #[arg(long = "lost-vendor", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
     pub lost_vendors: Vec<PublicKey>,
 }
 
-/// Returns the `declared` ids that are among `applied`, and warns that `option` is ignored for each other one, because of `cause`.
+/// Returns the `declared` ids that are among `applied`, and warns of each other one with `option` and `cause`.
 fn select_ids<T: Copy + Ord + Display>(declared: &[T], applied: &[T], option: &str, cause: &str) -> BTreeSet<T> {
     let (selected, ignored): (BTreeSet<T>, _) = declared.iter().partition(|id| applied.contains(id));
-    ignored.iter().for_each(|id| eprintln!("warning: {option} {id} is ignored, because {cause}"));
+    ignored.iter().for_each(|id| eprintln!("warning: {option} {id} is {cause}"));
     selected
 }
 
@@ -188,13 +189,21 @@ impl LossOptions {
     pub fn select_applied(&self, stalls: &[GroupId], devices: &[PublicKey], vendors: &[Vendor]) -> Decisions {
         let vendor_keys = Vec::from_iter(vendors.iter().map(|vendor| vendor.key));
         let mut lost_devices =
-            select_ids(&self.lost_devices, devices, "--lost-device", "no statement names it as staff");
+            select_ids(&self.lost_devices, devices, "--lost-device", "ignored, because no statement names it as staff");
         // `devices` includes the tills that are lost with their stalls.
         lost_devices.extend(devices.iter().filter(|_| !self.lost_stalls.is_empty()));
+        // A stall that no input names may have excused one of `vendors`.
+        let outcome = if vendors.is_empty() { "ignored" } else { "not recorded" };
+        let cause = format!("{outcome}, because no other input names it");
         Decisions {
-            lost_stalls: select_ids(&self.lost_stalls, stalls, "--lost-stall", "no other input names it"),
+            lost_stalls: select_ids(&self.lost_stalls, stalls, "--lost-stall", &cause),
             lost_devices,
-            lost_vendors: select_ids(&self.lost_vendors, &vendor_keys, "--lost-vendor", "it is no missing vendor"),
+            lost_vendors: select_ids(
+                &self.lost_vendors,
+                &vendor_keys,
+                "--lost-vendor",
+                "ignored, because it is no missing vendor",
+            ),
             ..Decisions::default()
         }
     }

@@ -88,6 +88,8 @@ impl SettlementInputs {
     fn record_decisions(&self, settlement: &Settlement) {
         let mut decisions =
             self.lost.select_applied(&settlement.lost_stalls, &settlement.lost_devices, &settlement.lost_vendors);
+        // Before the end of the event, a vendor may still open.
+        decisions.lost_vendors.retain(|_| self.challenge.is_some());
         for key in &self.sold_tickets {
             if settlement.currencies.iter().flat_map(|book| &book.tickets).any(|ticket| ticket.key == *key) {
                 decisions.sold_tickets.insert(*key);

@@ -194,3 +194,40 @@ async fn former_staff_that_has_rejoined_as_a_customer_can_answer() {
     festival.save_answer(&staff, "staff", &festival.operator.challenge_option).await;
     festival.run_settle("").await.expect_text(0);
 }
+
+/// Bug 2813.
+#[tokio::test]
+async fn reissue_waits_for_an_open_group_that_has_taken_tickets() {
+    let event = Event::create().await;
+    let (mut listed, mut unlisted) = (event.open_stall("Tacos", 0), event.found_stall(1, false));
+    event.block_ticket(&mut listed, 0);
+    event.close_stall("tacos", &mut listed);
+    unlisted.sell(&event.get_source(1), 0..500);
+    event.save_answer("bar", &mut unlisted, FOUNDER);
+    let message = get_error_message(event.run_reissue("").await, "stale_statement");
+    assert!(message.contains(&unlisted.ledger.group().to_string()), "{message}");
+    event.block_ticket(&mut unlisted, 0);
+    event.save_answer("bar", &mut unlisted, FOUNDER);
+    event.run_reissue("").await.expect_json(0);
+}
+
+/// Bug 2814.
+#[tokio::test]
+async fn decisions_of_earlier_commands_excuse_no_vendor_from_the_challenge() {
+    let event = Event::create().await;
+    let vendors = ["Tacos", "Beer"].map(|name| event.issue_vendor(name));
+    event.write_list("vendors.csv", "vendor", &vendors);
+    event.close_listed_stall();
+    let mistyped_id = "ab".repeat(32);
+    event.write_list("stalls.csv", "group", [&mistyped_id]);
+    let options = format!("--lost-stall {mistyped_id} --lost-vendor {}", vendors[1].get_key());
+    event.run_with_files("settle", &format!("--stalls stalls.csv {options}")).await.expect_text(3);
+    event.run_reissue(&format!("--accept-stale {options}")).await.expect_json(0);
+    assert!(
+        event
+            .run_final_payout(&format!("--lost-stall {mistyped_id}"))
+            .await
+            .expect_text(3)
+            .contains("MISSING \"Beer\"")
+    );
+}

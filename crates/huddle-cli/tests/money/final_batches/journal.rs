@@ -53,20 +53,26 @@ async fn takings_of_a_group_whose_ticket_holders_vote_are_paid_once_it_is_closed
     assert!(text.contains("DEFERRED"), "{text}");
 }
 
-/// Bug 2644.
+/// Bugs 2644, 2810 and 2811.
 #[tokio::test]
-async fn paid_takings_that_the_founder_spends_are_not_paid_to_their_recipient() {
+async fn takings_that_the_founder_can_spend_are_paid_once_the_stall_is_closed() {
     let event = Event::create().await;
     event.close_listed_stall();
     let mut stall = take_top_up(&event);
+    let [bystander, recipient] = [(); 2].map(|()| stall.join_by_invite());
+    stall.submit_operation(AccountId(1), Operation::new_transfer(bystander, 500)).unwrap();
+    let (position, _) = stall.sell(&event.get_source(1), 0..3000);
     event.save_answer("bar", &mut stall, FOUNDER);
-    event.run_payout("--stalls stalls.csv").await.expect_text(0);
-    let recipient = stall.join_by_invite();
-    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 1500)).unwrap();
+    let text = event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    let nightly_payment = event.sum_payments(get_key(FOUNDER));
+    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 1000)).unwrap();
+    let refund = huddle_types::SaleRefund { position, amount: 800, memo: Default::default() };
+    stall.submit_operation(FOUNDER, Operation::SaleRefund(refund)).unwrap();
     event.close_stall("bar", &mut stall);
-    let text = event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
-    assert_eq!([FOUNDER, AccountId(1), recipient].map(|id| event.sum_payments(get_key(id))), [1500, 500, 0]);
-    assert!(text.contains(&format!("({}): 15.00 EUR", get_key(recipient))), "{text}");
+    let final_text = event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+    assert_eq!([FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id))), [3000, 500, 1000]);
+    assert!(nightly_payment == 3000 && text.contains("DEFERRED"), "{text}");
+    assert!(final_text.contains("OVERPAID stall") && final_text.contains(" by 3.00 EUR"), "{final_text}");
 }
 
 /// Bug 2650.
@@ -179,4 +185,15 @@ async fn stall_that_was_declared_lost_earlier_must_still_be_listed() {
     get_error_message(event.run_final_payout("--json").await, "invalid_argument");
     event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
     assert_eq!(event.sum_payments(get_key(FOUNDER)), 1350);
+}
+
+/// Bug 2817.
+#[tokio::test]
+async fn run_without_a_new_batch_names_a_refused_file() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    event.run_payout("").await.expect_text(0);
+    event.save_file("damaged", "{");
+    let text = event.run_payout("").await.expect_text(0);
+    assert!(text.contains("Nothing new to pay") && text.contains("REFUSED"), "{text}");
 }

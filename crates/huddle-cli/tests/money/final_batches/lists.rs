@@ -164,3 +164,17 @@ async fn receipt_that_staff_save_settles_its_sale() {
     let report = event.run_with_files("settle", "--tickets tickets.csv --json").await.expect_json(3);
     assert_eq!(crate::operator_files::get_totals(&report), [3000, 100, 6900]);
 }
+
+/// Bug 2816.
+#[tokio::test]
+async fn rate_in_the_row_of_a_vendors_stall_applies_unless_the_vendor_has_another() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let (vendor, id) = (event.issue_vendor("Tacos"), *event.open_stall("Tacos", 0).ledger.group());
+    event.write_list("stalls.csv", "group,commission_percent", [format!("{id},30")]);
+    event.write_list("vendors.csv", "vendor,commission_percent", [format!("{vendor},5")]);
+    get_error_message(event.run_payout("--stalls stalls.csv --json").await, "invalid_csv");
+    event.write_list("vendors.csv", "vendor,iban", [format!("{vendor},DE1")]);
+    event.run_payout("--stalls stalls.csv --commission 2").await.expect_text(0);
+    assert_eq!(event.sum_payments(vendor.get_key()), 700);
+}

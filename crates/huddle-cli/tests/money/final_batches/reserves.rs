@@ -97,5 +97,9 @@ async fn two_replacements_are_paid_the_lost_tickets_value_once_in_either_order()
         assert!(text.contains("REISSUED MORE THAN ONCE"), "{text}");
         // The first batch could not know that the unlisted ticket's 1.00 belongs to the lost one.
         assert_eq!((event.sum_rows(|_| true), event.list_ticket_payments()), (10_100, [0, 5000]));
+        let surplus_key = KeySeed([order[1]; 32]).to_secret_key().get_public_key();
+        event.operator.run_text(format!("issuer block {surplus_key} --key issuer.key")).await;
+        let options = format!("--tickets tickets.csv {first} {second} {}", event.operator.challenge_option);
+        event.run_with_files("settle", &options).await.expect_text(0);
     }
 }
