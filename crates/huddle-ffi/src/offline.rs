@@ -46,10 +46,11 @@ pub fn format_money(minor_units: i64, currency: &str, decimal_places: Option<u8>
     Ok(create_currency(currency, decimal_places)?.format_money(minor_units))
 }
 
-/// Returns the short order number of the sale at `position`, which the vendor and the customer both show.
-#[uniffi::export]
-pub fn format_order_number(position: u64) -> String {
-    huddle_engine::format_order_number(position)
+/// Returns the short order number of the sale at `position`, which the vendor and the customer both show. Pass the stall's
+/// id as `failover_id` if its status has `failover_for`.
+#[uniffi::export(default(failover_id = None))]
+pub fn format_order_number(position: u64, failover_id: Option<huddle_types::GroupId>) -> String {
+    huddle_engine::format_order_number(position, failover_id)
 }
 
 /// Checks the text of a receipt, statement, fork proof or double-draw proof, and describes what it proves. With

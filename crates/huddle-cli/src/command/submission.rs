@@ -13,6 +13,7 @@ use huddle_types::{GroupId, PublicKey, Rejection};
 use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
 use super::group_selection::get_vendor;
+use super::group_selection::get_failover_origin;
 use super::output::{Unsuccessful, build_error};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -106,7 +107,15 @@ impl WaitOptions {
                 };
                 let mut text = format!("Final: {description} (position {position}).");
                 if matches!(submission.request, Request::Purchase { .. }) && group.status.stall.is_some() {
-                    text += &format!(" Order {}.", format_order_number(position));
+                    // The purchase is paid, so the command succeeds even if it cannot read the other stall.
+                    let status = match submission.failover_group_id {
+                        Some(id) => group.client.get_node_client().select_group(id).get_status().await.ok(),
+                        None => Some(group.status.clone()),
+                    };
+                    text.extend(status.map(|status| {
+                        let failover_id = get_failover_origin(&status).map(|_| status.group_id);
+                        format!(" Order {}.", format_order_number(position, failover_id))
+                    }));
                 }
                 text.extend(
                     submission.failover_group_id.map(|id| format!(" The vendor's failover stall {id:.8} took it.")),

@@ -62,8 +62,14 @@ async fn failover_stall_has_its_own_order_numbers_and_admits_new_staff() {
     let code = festival.till.run_text(&["invite", "--stall"]).await;
     festival.till.process.kill().await.unwrap();
     let customer = start_customer(&festival.network, "Cat", &festival.ticket["ticket"]).await;
-    customer.run_text(&["buy", &code, "1", "--timeout", "80"]).await;
+    let text = customer.run_text(&["buy", &code, "1", "--timeout", "80"]).await;
     let purchase = &customer.run_line("purchases").await["purchases"][0];
+    let order_number = purchase["order_number"].as_str().unwrap();
+    assert!(
+        order_number.starts_with(char::is_alphabetic) && text.contains(&format!("Order {order_number}.")),
+        "{text}"
+    );
+    assert!(standby.run_text(&["stall", "sales"]).await.contains(order_number));
     let status = newcomer.run_line(format!("join {} --name Nia", standby.run_text(&["invite"]).await)).await;
     assert_eq!(status["group_id"], purchase["group_id"]);
 }

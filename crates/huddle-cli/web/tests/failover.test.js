@@ -137,7 +137,9 @@ test("after a failover, order numbers differ, new staff can join, and leaving ha
   // A customer signs for a till that it has heard in the last 2 s.
   await page.waitForTimeout(2000);
   const { failover_group_id: failoverId } = await customer.runJson(`buy ${code} 7`);
-  await waitForItem(page, "Sales", "7.00 EUR");
+  const orderNumber = (await customer.runJson("purchases")).purchases[0].order_number;
+  assert.match(orderNumber, /^[A-Z]{2}\d{3}$/);
+  assert.match(await (await waitForItem(page, "Sales", "7.00 EUR")).innerText(), new RegExp(`Order ${orderNumber}`));
 
   await clickButton(page, "Add staff");
   const invite = await page.getByRole("textbox", { name: "Invite text" }).inputValue();

@@ -134,7 +134,10 @@ impl GroupReader<'_> {
             counterparty,
             amount,
             reference: find_carried_subject(record).unwrap_or_else(|| reference.to_owned()),
-            order_number: self.find_sale_position(position, record)?.map(format_order_number),
+            order_number: self.find_sale_position(position, record)?.map(|position| {
+                let ledger = self.node.ledger;
+                format_order_number(position, ledger.genesis().get_failover_origin().map(|_| *ledger.group()))
+            }),
             refunded_position: if let Purpose::Refund(position) = purpose { Some(position) } else { None },
             refunded_amount: self.node.find_refunded_amount(position, record)?,
             late_sale: self.build_late_sale_view(position),

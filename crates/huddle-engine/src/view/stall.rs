@@ -128,9 +128,15 @@ pub struct CodePreview {
     pub spendable_balance: u64,
 }
 
-/// Returns the order number of the sale at `position`.
-pub fn format_order_number(position: Position) -> String {
-    format!("{:03}", position % 1000)
+/// The letters of an order number's prefix. They exclude those that look like digits.
+const PREFIX_LETTERS: &[u8] = b"ACDEFGHJKLMNPRTUVWXY";
+
+/// Returns the order number of the sale at `position`. `failover_id` is the stall's id if that is a failover stall, whose
+/// positions start again under the same printed code. Its numbers begin with two letters that the id determines.
+pub fn format_order_number(position: Position, failover_id: Option<GroupId>) -> String {
+    let get_letter = |byte: &u8| char::from(PREFIX_LETTERS[usize::from(*byte) % PREFIX_LETTERS.len()]);
+    let prefix = String::from_iter(failover_id.iter().flat_map(|id| id.0[..2].iter().map(get_letter)));
+    format!("{prefix}{:03}", position % 1000)
 }
 
 /// Parses an invite, a stall's code or a price code, and verifies its vendor proof.

@@ -49,8 +49,9 @@ fn get_reason(record: &PurchaseRecord) -> Option<String> {
     Some(reason.to_owned())
 }
 
-fn get_order_number(record: &PurchaseRecord) -> Option<String> {
-    record.get_outcome().filter(|(_, rejection)| rejection.is_none()).map(|(position, _)| format_order_number(position))
+fn get_order_number(group_id: GroupId, visit: &VisitRecord, record: &PurchaseRecord) -> Option<String> {
+    let (position, _) = record.get_outcome().filter(|(_, rejection)| rejection.is_none())?;
+    Some(format_order_number(position, visit.code.genesis.get_failover_origin().map(|_| group_id)))
 }
 
 /// Returns when `record` got its result or was withdrawn, or else when it was submitted.
@@ -288,7 +289,7 @@ impl VisitReader<'_> {
             counterparty: Some(self.build_till_label()),
             amount: Some(record.order.amount),
             reference: record.order.memo.to_string(),
-            order_number: get_order_number(record),
+            order_number: get_order_number(self.group_id, self.get_visit(), record),
             refunded_position: None,
             refunded_amount: record.get_refunded_amount(),
             late_sale: None,
@@ -348,7 +349,7 @@ fn build_purchase_view(
             _ => PurchaseState::NotPaid,
         },
         position: record.get_outcome().map(|(position, _)| position),
-        order_number: get_order_number(record),
+        order_number: get_order_number(group_id, visit, record),
         refunded_amount: record.get_refunded_amount().unwrap_or(0),
         reason: get_reason(record),
         customer_key: record.get_request().and_then(|request| Some(*request.terms.draws.first()?.source.get_key())),
