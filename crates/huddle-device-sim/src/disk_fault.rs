@@ -60,6 +60,17 @@ impl World {
         self.scheduler.lock_state().disk_faults.contains_key(&device)
     }
 
+    /// Returns whether `error` is a storage error, and the disk of `device` fails.
+    pub fn is_disk_error(&self, device: DeviceId, error: &huddle_node::Error) -> bool {
+        let is_storage_error = match error {
+            huddle_node::Error::GroupUnavailable { reason, .. } => {
+                reason.starts_with("storage I/O failed") || reason.starts_with("the disk is full")
+            }
+            error => ["storage_failed", "file_access_failed"].contains(&error.get_code()),
+        };
+        is_storage_error && self.has_failing_disk(device)
+    }
+
     /// Returns whether writes or syncs fail on the disk of `device`.
     pub fn has_failing_disk(&self, device: DeviceId) -> bool {
         matches!(

@@ -18,7 +18,7 @@ pub fn observe_devices(world: &mut World) {
             match world.query_node(device, |_| group.get_status()) {
                 Some(Ok(status)) => observe_group(world, device, &status),
                 // A store does not open while its disk fails.
-                Some(Err(_)) if world.has_failing_disk(device) => {}
+                Some(Err(error)) if world.is_disk_error(device, &error) => {}
                 Some(Err(error)) => world.report_violation("availability", format_args!("device{device}: {error}")),
                 None => {}
             }

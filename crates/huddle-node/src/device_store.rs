@@ -21,9 +21,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use huddle_engine::FailureStore;
-use huddle_types::{EntryTag, GroupId};
+use huddle_types::{EntryTag, GroupId, codec};
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FlockOperation, flock, statvfs};
 use rustix::io::Errno;
 
 pub(crate) use self::replica::Durability;
@@ -38,8 +38,12 @@ pub(crate) const STORE_FILE_NAME: &str = "device.redb";
 pub(crate) const EXPORT_FILE_NAME: &str = "device-export.redb";
 /// Releases 0.2 to 0.4 lock the same file before they use the tickets.
 const LOCK_FILE_NAME: &str = "tickets.lock";
-/// Marks the state directory of a retired device. It is no row, because it must not move with the export.
+/// Marks the state directory of a retired device, and lists the groups that have moved. It is no row, because it must not move with the export.
 const RETIRED_FILE_NAME: &str = "retired";
+/// The free space that block segments leave to the groups' stores.
+const RESERVED_BYTES: u64 = 1 << 20;
+/// The space that both files need for one byte of a block segment, with partly filled pages.
+const SEGMENT_SPACE_FACTOR: u64 = 5;
 pub(crate) const TICKET_REPLACEMENT_ADVICE: &str = "have the issuer replace the tickets";
 
 pub(crate) struct DeviceStore {
@@ -48,6 +52,10 @@ pub(crate) struct DeviceStore {
     /// Never held during a write, so that no engine waits for a sync to read it.
     tables: Mutex<Tables>,
     retired_path: PathBuf,
+    /// The state directory and the data directory.
+    directories: [PathBuf; 2],
+    /// [`RESERVED_BYTES`], except in tests.
+    pub reserved_bytes: u64,
 }
 
 struct Files {
@@ -109,8 +117,10 @@ impl DeviceStore {
             tracing::warn!(%error, "failed to write the device store");
         }
         let retired_path = state_directory.join(RETIRED_FILE_NAME);
-        let store = Self { files: Mutex::new(files), tables: Mutex::new(tables), retired_path };
-        if has_moved_here && let Err(error) = store.set_retired(false) {
+        let directories = [state_directory, data_directory].map(Path::to_owned);
+        let (files, tables) = (Mutex::new(files), Mutex::new(tables));
+        let store = Self { files, tables, retired_path, directories, reserved_bytes: RESERVED_BYTES };
+        if has_moved_here && let Err(error) = store.end_retirement() {
             tracing::warn!(%error, "failed to end the retirement of this device");
         }
         store
@@ -121,13 +131,22 @@ impl DeviceStore {
         self.retired_path.try_exists().unwrap_or(true)
     }
 
-    /// Sets [`Self::is_retired`]. Only a retirement is synced.
-    pub fn set_retired(&self, is_retired: bool) -> Result<()> {
-        match (self.is_retired(), is_retired) {
-            (false, true) => write_private_file(&self.retired_path, &[]),
-            (true, false) => std::fs::remove_file(&self.retired_path).with_path(&self.retired_path),
-            _ => Ok(()),
-        }
+    /// Returns whether the device to which the data directory has moved answers for `group_id`.
+    pub fn has_group_moved(&self, group_id: GroupId) -> bool {
+        std::fs::read(&self.retired_path).is_ok_and(|bytes| bytes.chunks(32).any(|id| id == group_id.0))
+    }
+
+    /// Syncs the export, which is all that the next device gets, and then sets [`Self::is_retired`] and [`Self::has_group_moved`].
+    pub fn record_retirement(&self, moved_ids: impl IntoIterator<Item = GroupId>) -> Result<()> {
+        let row = Row::RetirementCount(self.lock_tables().retirement_count + 1);
+        self.commit_rows(&[row])?;
+        self.sync_export()?;
+        write_private_file(&self.retired_path, &Vec::from_iter(moved_ids.into_iter().flat_map(|id| id.0)))
+    }
+
+    /// Clears [`Self::is_retired`], without a sync.
+    pub fn end_retirement(&self) -> Result<()> {
+        if self.is_retired() { std::fs::remove_file(&self.retired_path).with_path(&self.retired_path) } else { Ok(()) }
     }
 
     /// Refuses all later writes, and lets another node open the store.
@@ -160,7 +179,28 @@ impl DeviceStore {
         let (mut files, tables) = (self.files.lock(), self.tables.lock());
         let new_rows = Vec::from_iter(rows.into_iter().filter_map(|row| tables.resolve_row(row)));
         drop(tables);
+        self.check_segment_space(&new_rows)?;
         self.write_and_insert_rows(&mut files, &new_rows, durability)
+    }
+
+    /// Fails as on a full disk unless the block segments among `rows` leave `reserved_bytes` free. A write that fails keeps
+    /// the space that it has taken, and the groups would halt.
+    fn check_segment_space(&self, rows: &[Row]) -> Result<()> {
+        let segments = rows.iter().filter(|row| matches!(row, Row::BlockSegment(_)));
+        let segment_bytes: u64 = segments.map(|row| codec::encode(row).len() as u64).sum();
+        let needed_bytes = self.reserved_bytes.saturating_add(segment_bytes * SEGMENT_SPACE_FACTOR);
+        // A file system that reports no size has no known limit.
+        let lacks_space = |path: &&PathBuf| {
+            statvfs(*path).is_ok_and(|stat| stat.f_blocks > 0 && stat.f_bavail.saturating_mul(stat.f_frsize) < needed_bytes)
+        };
+        let full_path = self.directories.iter().filter(|_| segment_bytes > 0).find(lacks_space);
+        full_path.map_or(Ok(()), |path| Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(path))
+    }
+
+    /// Merges `rows` into the tables, and never writes them. The caller keeps them in another file.
+    pub fn cache_rows(&self, rows: impl IntoIterator<Item = Row>) {
+        let mut tables = self.tables.lock();
+        rows.into_iter().for_each(|row| _ = tables.merge_row(row));
     }
 
     fn write_and_insert_rows(&self, files: &mut Files, rows: &[Row], durability: Durability) -> Result<()> {
@@ -201,7 +241,7 @@ impl DeviceStore {
     }
 
     /// Fails unless the export durably holds every row.
-    pub fn sync_export(&self) -> Result<()> {
+    fn sync_export(&self) -> Result<()> {
         self.files.lock().export.iter_mut().try_for_each(|export| export.write_rows(&[], Durability::Synced))
     }
 

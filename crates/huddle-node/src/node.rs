@@ -111,6 +111,7 @@ impl Node {
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
         if vendor_seed.is_some() {
             self.device.commit_known_stall(&invite.genesis)?;
+            self.record_staff_rejoin(&invite.genesis)?;
         }
         self.replace_invite(&group, invite)?;
         if invite.secret.is_some() || group.read(|engine, _| Ok(engine.needs_rejoin()))? {

@@ -90,3 +90,17 @@ async fn purchases_are_listed_while_the_device_store_is_damaged() {
     }
     customer.run_line("balance").await;
 }
+
+/// Bug 2872.
+#[tokio::test]
+async fn stall_that_continues_on_a_retired_device_is_reported_until_it_is_collected() {
+    let festival = Festival::start().await;
+    festival.till.run_line("retire-device").await;
+    festival.serve_new_customer("Cat", &festival.ticket["ticket"], "30").await;
+    festival.till.run_line("dissolve").await;
+    let summary = festival.operator.run_collector(&festival.network, "").await.expect_json(3);
+    assert!(summary["problems"][0].as_str().unwrap().contains("does not sign the challenge"), "{summary}");
+    festival.till.run_line("confirm-device").await;
+    let summary = festival.operator.run_collector(&festival.network, "").await.expect_json(0);
+    assert_eq!((&summary["seen_count"], &summary["stalls"][0]["takings"]), (&1.into(), &3000.into()), "{summary}");
+}

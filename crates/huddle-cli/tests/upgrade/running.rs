@@ -60,6 +60,16 @@ fn correct_kitty_output(name: &str, line: &str, expected: &mut Value) {
     }
 }
 
+/// Adds the prefix that release 0.5.0 omitted because of bug 2131. Only the fixture's failover stall has an order 000.
+fn correct_order_numbers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(correct_order_numbers),
+        Value::Object(fields) if fields.get("order_number") == Some(&json!("000")) => fields["order_number"] = json!("JY000"),
+        Value::Object(fields) => fields.values_mut().for_each(correct_order_numbers),
+        _ => {}
+    }
+}
+
 #[tokio::test]
 async fn read_commands_print_what_release_0_5_0_printed() {
     let fixture = Fixture::unpack(&["v5", "v5-golden"]).await;
@@ -88,6 +98,7 @@ async fn read_commands_print_what_release_0_5_0_printed() {
                 expected.as_object_mut().unwrap().retain(|field, _| !fields.contains(&field.as_str()));
             }
             correct_kitty_output(name, line, &mut expected);
+            correct_order_numbers(&mut expected);
             assert_extends(&actual, &expected, &context);
         }
         phone.process.kill().await.unwrap();

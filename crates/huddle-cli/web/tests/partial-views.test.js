@@ -168,7 +168,10 @@ for (const variant of ["in range", "out of range", "with only a proof of a refun
     const { group_id: earlierId } = await staff.runJson("status");
     const balancePath = `/v1/groups/${earlierId}/balance`;
     await waitUntil(async () => !(await (await staff.callApi("GET", balancePath)).json()).is_refreshing);
-    if (!variant.endsWith("range")) await staff.runLine("delete --discard-last-copy");
+    if (!variant.endsWith("range")) {
+      await staff.runLine(`statement --output=${staff.dataDirectory}/statement.json`);
+      await staff.runLine("delete --discard-records");
+    }
     const customer = await addDevice();
     await customer.runLine(`ticket add ${await issueCode("ticket", "50")}`);
     await customer.runLine(`buy ${code} 40`);

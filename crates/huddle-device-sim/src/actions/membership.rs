@@ -113,13 +113,13 @@ pub fn delete_group(world: &mut World) -> Option<()> {
     if let (Some(Ok(())), Some(position)) = (&result, last_sale) {
         check_deleted_sale(world, device, group, position);
     }
-    if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy))) && world.rng.random_bool(0.3) {
+    if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy | huddle_node::Error::UnsavedSales))) && world.rng.random_bool(0.3) {
         world.history.groups_with_lost_copy.insert(group);
         result = world.call_node(device, "delete_last_copy", name, |node| node.delete_last_copy(group_id));
     }
     // On a full disk, the files are removed before the device store is written, and that write can still fail.
     let is_removed = world.query_node(device, |node| node.list_groups().iter().all(|each| each.get_id() != group_id));
-    if !matches!(result, Some(Err(_))) || world.has_failing_disk(device) && is_removed == Some(true) {
+    if !matches!(&result, Some(Err(error)) if !world.is_disk_error(device, error) || is_removed != Some(true)) {
         world.history.deletions.insert((device, group));
         world.history.intents.remove(&(user, group));
         world.history.iter_submissions_mut(user).for_each(|each| each.has_lost_store |= each.group == group);

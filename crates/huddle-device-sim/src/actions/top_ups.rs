@@ -36,7 +36,7 @@ fn redeem_top_up(world: &mut World, user: UserId, group: GroupIndex, top_up: Top
         node.join_code(&code, "")?.submit(id, Request::TopUp { top_up })
     });
     if let Err(error) = result?
-        && !world.has_failing_disk(world.users[user].device)
+        && !world.is_disk_error(world.users[user].device, &error)
     {
         world.report_violation("tickets", format_args!("{arguments} is refused: {error}"));
     }

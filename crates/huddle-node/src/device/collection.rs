@@ -27,14 +27,13 @@ impl Device {
     }
 
     /// Lists those of [`Self::list_own_stalls`] of which the operator needs a statement from this device. A join without a
-    /// ledger has none, and the successor of a retired device answers for each stall that does not run here.
+    /// ledger has none, and the successor of a retired device answers for each stall that has moved.
     fn list_collected_stalls(&self, issuer: &PublicKey) -> Vec<Group> {
-        let is_retired = self.context.store.is_retired();
         let is_collected = |engine: &Engine, now| {
             let status = engine.get_status(now);
             let is_joining =
                 matches!(status.phase, Phase::Joining | Phase::JoinWithdrawn) && status.log_head.length == 0;
-            Ok(!(is_joining || is_retired && engine.has_ended()))
+            Ok(!(is_joining || engine.has_ended() && self.context.store.has_group_moved(status.group_id)))
         };
         self.list_own_stalls(issuer).into_iter().filter(|group| group.read(is_collected).unwrap_or(false)).collect()
     }

@@ -31,8 +31,9 @@ impl Device {
         let Some(record) = StallRecord::from_genesis(genesis, &self.context.secret_key.get_public_key()) else {
             return;
         };
-        let vendor = record.vendor;
-        self.merge_stall_row(Row::Stall(genesis.compute_group_id(), Box::new(record)), Durability::Synced);
+        let (vendor, group_id) = (record.vendor, genesis.compute_group_id());
+        self.context.store.stage_rows(record.is_till.then_some(Row::TrackedStall(group_id)));
+        self.merge_stall_row(Row::Stall(group_id, Box::new(record)), Durability::Synced);
         let is_stall_of_vendor = |group: &Group| {
             group.read(|engine, _| Ok(engine.get_vendor_key() == Some(vendor))).is_ok_and(|is_match| is_match)
         };

@@ -62,6 +62,10 @@ pub(crate) enum Row {
     SavedStatement(GroupId, StatementExtent),
     /// The lineage and the generation of a group that has run on this device.
     Lineage(GroupId, LineageId, u8),
+    /// This device's own stall has run under a release that writes [`Self::StallEnd`], which 0.5.0 does not.
+    TrackedStall(GroupId),
+    /// How often a device of this key has been retired. The export of a retired device thus always holds a new row.
+    RetirementCount(u64),
 }
 
 /// How the part of this device in a stall of whose staff it was has ended. A later variant replaces an earlier one.
@@ -69,6 +73,8 @@ pub(crate) enum Row {
 pub(crate) enum StallEnd {
     /// The device has left, and may have joined again since.
     Left,
+    /// The device has left this failover stall and its origin, and has joined the origin again as new staff.
+    LeftBeforeRejoin,
     Dissolved,
 }
 
@@ -127,6 +133,8 @@ pub(crate) struct Tables {
     is_key_imported: bool,
     lineages: BTreeMap<GroupId, (LineageId, u8)>,
     stall_ends: BTreeMap<GroupId, StallEnd>,
+    pub tracked_stalls: BTreeSet<GroupId>,
+    pub retirement_count: u64,
     pub saved_statements: BTreeMap<GroupId, StatementExtent>,
     pub blocks: BlockStore,
     pub customer: CustomerTables,
@@ -168,6 +176,8 @@ impl Row {
             Self::BlockedFingerprint { group_id, fingerprint, .. } => codec::encode(&(17u8, group_id, fingerprint)),
             Self::StallEnd(group_id, _) => codec::encode(&(18u8, group_id)),
             Self::SavedStatement(group_id, _) => codec::encode(&(19u8, group_id)),
+            Self::TrackedStall(group_id) => codec::encode(&(21u8, group_id)),
+            Self::RetirementCount(_) => codec::encode(&22u8),
         }
     }
 }
@@ -263,6 +273,8 @@ impl Tables {
             }
             Row::StallEnd(group_id, end) => replace_value(&mut self.stall_ends, *group_id, end),
             Row::SavedStatement(group_id, extent) => replace_value(&mut self.saved_statements, *group_id, extent),
+            Row::TrackedStall(group_id) => self.tracked_stalls.insert(*group_id),
+            Row::RetirementCount(count) => std::mem::replace(&mut self.retirement_count, *count) != *count,
         }
     }
 
@@ -286,7 +298,8 @@ impl Tables {
             Row::Submission(group_id, fingerprint) => {
                 self.submissions.get(group_id).is_none_or(|recorded| !recorded.contains(fingerprint))
             }
-            Row::WithdrawnTag(..) | Row::GroupVendor(..) | Row::Lineage(..) => true,
+            Row::WithdrawnTag(..) | Row::GroupVendor(..) | Row::Lineage(..) | Row::TrackedStall(_) => true,
+            Row::RetirementCount(count) => self.retirement_count < *count,
             Row::BlockSegment(segment) => self.blocks.find_segment(&segment.compute_id()).is_none(),
             Row::BlockedFingerprint { issuer, group_id, fingerprint } => {
                 !self.blocks.contains_fingerprint(issuer, group_id, fingerprint)

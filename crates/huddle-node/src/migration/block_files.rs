@@ -5,7 +5,7 @@ use std::path::Path;
 use huddle_types::{BlockSegment, DirectVerifier, codec};
 
 use super::grow_only::replace_files_by_rows;
-use crate::device_store::{DeviceStore, Row};
+use crate::device_store::{DeviceStore, Durability, Row};
 use crate::directory::{check_existence, list_paths};
 use crate::error::Result;
 
@@ -13,6 +13,7 @@ const DIRECTORY_NAME: &str = "blocks";
 
 /// Merges each file that holds a signed segment into `store`, even a temporary one, and removes the directory. A damaged file
 /// is dropped, and the next collector delivers its segment again. A file that cannot be read stays.
+/// If the store has no space for the segments, all files stay, and each start reads them.
 pub(crate) fn migrate_block_files(store: &DeviceStore, data_directory: &Path) -> Result<()> {
     let directory = data_directory.join(DIRECTORY_NAME);
     if !check_existence(&directory)? {
@@ -30,7 +31,8 @@ pub(crate) fn migrate_block_files(store: &DeviceStore, data_directory: &Path) ->
         rows.extend(segment.filter(|segment| segment.verify(&DirectVerifier)).map(Box::new).map(Row::BlockSegment));
         bytes.is_ok()
     });
-    replace_files_by_rows(store, &paths, rows)?;
+    store.commit_new_rows(rows.clone(), Durability::Synced).inspect_err(|_| store.cache_rows(rows))?;
+    replace_files_by_rows(store, &paths, Vec::new())?;
     // It fails if a file has stayed.
     let _ = std::fs::remove_dir(directory);
     Ok(())

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use huddle_engine::{HeldTicket, TicketStore};
 use huddle_store::set_sync_observer;
-use huddle_types::{Amount, EntryTag, GroupId, Item, PublicKey, TicketRevocation};
+use huddle_types::{Amount, BlockSegment, EntryTag, GroupId, Item, PublicKey, TicketRevocation, codec};
 
 use super::tickets::{COUNTER_FILE_NAME, Counter, TicketV1};
 use super::*;
@@ -247,5 +247,26 @@ fn crash_at_each_write_keeps_the_union_of_the_other_files() {
             assert_eq!((stall.previous_group, stall.created_ms, stall.is_till), (None, 17, false));
             assert_eq!((tables.get_revocations().len(), &tables.get_evidence()[&GROUP]), (1, &latest));
         }
+    }
+}
+
+/// Bug 2873.
+#[test]
+fn segment_files_stay_in_use_until_the_store_has_space_for_them() {
+    let directories = Directories::create();
+    let [state, data] = directories.get_paths();
+    let segment = BlockSegment::sign(&[VENDOR], &create_issuer());
+    let path = data.join("blocks").join(segment.compute_id().to_string());
+    fs::create_dir(data.join("blocks")).unwrap();
+    fs::write(&path, codec::encode(&segment)).unwrap();
+    let has_segment = |store: &DeviceStore| store.lock_tables().blocks.find_segment(&segment.compute_id()).is_some();
+    for has_space in [false, true] {
+        let mut store = DeviceStore::open(&state, &data);
+        store.reserved_bytes = if has_space { 0 } else { u64::MAX };
+        assert_eq!(migrate_block_files(&store, &data).is_ok(), has_space);
+        assert!(has_segment(&store));
+        store.sync_replicas().unwrap();
+        drop(store);
+        assert_eq!((has_segment(&directories.open_store()), path.exists()), (has_space, !has_space));
     }
 }

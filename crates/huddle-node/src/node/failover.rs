@@ -1,14 +1,15 @@
 //! Chooses, opens and joins the stalls that serve a vendor's customers while a till is silent.
 //!
 //! A device runs at most one failover stall for a stall. It opens none once it has left one of them, or knows that staff have
-//! closed one. The device store records both, so neither a deletion nor a restore takes them back.
+//! closed one. The device store records both, so neither a deletion nor a restore takes them back. A device that
+//! leaves the stall and joins it again counts as new staff.
 
 use huddle_customer::{Standby, TillState};
 use huddle_engine::{Engine, NewGroup, Phase};
 use huddle_types::{Genesis, GroupId, Invite, StallCode};
 
 use super::Node;
-use crate::device_store::StallEnd;
+use crate::device_store::{Durability, Row, StallEnd};
 use crate::error::Result;
 use crate::failover::list_staff;
 use crate::group::Group;
@@ -69,8 +70,13 @@ impl Node {
                 continue;
             }
             let end = self.device.context.store.lock_tables().get_stall_end(id);
+            if end == Some(StallEnd::LeftBeforeRejoin) {
+                continue;
+            }
             let Ok(group) = self.get_stored_group(id) else {
-                may_open &= end.is_none();
+                // Release 0.5.0 does not record whether staff closed and deleted the stall.
+                let is_tracked = self.device.context.store.lock_tables().tracked_stalls.contains(&id);
+                may_open &= end.is_none() && (is_tracked || !record.is_till);
                 continue;
             };
             // A store that does not open may still be intact.
@@ -96,6 +102,24 @@ impl Node {
         }
         tracing::warn!(%origin, "the till is silent, so this device opens a failover stall");
         self.found_stall(&identity, |config| NewGroup::new_failover_stall(config, &identity, origin)).map(Some)
+    }
+
+    /// Lets this device fail over again if it has left the stall of `genesis`, which it now joins as staff.
+    pub(super) fn record_staff_rejoin(&self, genesis: &Genesis) -> Result<()> {
+        let (store, origin) = (&self.device.context.store, genesis.compute_group_id());
+        let get_end = |id| store.lock_tables().get_stall_end(id);
+        let Some(proof) = genesis.extension.vendor.as_ref().filter(|_| get_end(origin) == Some(StallEnd::Left)) else {
+            return Ok(());
+        };
+        let is_leaving = |id| {
+            let status = self.get_stored_group(id).and_then(|group| group.get_status());
+            status.is_ok_and(|status| status.phase == Phase::Leaving)
+        };
+        let failovers = self.device.read_known_stalls(proof.key).list_genesis_records().into_iter();
+        let ids = failovers.filter(|each| each.get_failover_origin() == Some(origin)).map(|each| each.compute_group_id());
+        let left_ids = Vec::from_iter(ids.filter(|&id| get_end(id) == Some(StallEnd::Left) || is_leaving(id)));
+        let rows = left_ids.into_iter().map(|id| Row::StallEnd(id, StallEnd::LeftBeforeRejoin));
+        store.commit_new_rows(rows, Durability::Synced)
     }
 
     /// Invites each other staff device of the stall `origin` to this device's failover stall `own_id`, unless it has left that.

@@ -25,7 +25,7 @@ impl Node {
     ///
     /// A [retired](Self::retire_device) device answers the operator again.
     pub fn confirm_device(&self) -> Result<()> {
-        self.device.context.store.set_retired(false)?;
+        self.device.context.store.end_retirement()?;
         for group in self.list_groups() {
             let _is_open = self.lock_open_node(group.get_id())?;
             if group.get_status().is_ok() {
@@ -63,9 +63,11 @@ impl Node {
         let results = Vec::from_iter(groups.iter().zip(start_results).map(await_check));
         // A device that every group has refused stays as it was.
         if results.is_empty() || results.iter().any(Result::is_ok) {
-            // The new device gets only the export.
-            self.device.context.store.sync_export()?;
-            self.device.context.store.set_retired(true)?;
+            let key = self.get_public_key();
+            let can_move = |engine: &Engine, now| Ok(engine.has_ended() || engine.get_status(now).voters != [key]);
+            let is_moved = |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
+            let moved_ids = Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
+            self.device.context.store.record_retirement(moved_ids)?;
         }
         let retire_group =
             |(group, result): (&Group, Result<()>)| result.and_then(|()| group.update(Engine::retire_store));

@@ -171,12 +171,14 @@ fn retired_device_signs_no_challenge_until_its_data_directory_moves_back() {
     world.restart_device(TILL);
     assert!(!can_answer(&world));
     let devices = [world.users[TILL].device, world.add_device(TILL)];
-    for (source, target) in [(devices[0], devices[1]), (devices[1], devices[0])] {
+    for (source, target) in [(devices[0], devices[1]), (devices[1], devices[0])].repeat(2) {
         world.stop_device(source);
         disk::copy_data_directory(&world.devices[source].directory, &world.devices[target].directory);
         world.users[TILL].device = target;
         world.start_device(target, None);
         assert!(can_answer(&world), "on device{target}");
+        world.run_on_node(TILL, huddle_node::Node::retire_device);
+        assert!(!can_answer(&world), "on device{target}");
     }
 }
 

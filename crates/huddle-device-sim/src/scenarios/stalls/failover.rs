@@ -2,6 +2,7 @@
 
 use huddle_customer::frame::Frame;
 use huddle_link::CustomerLink;
+use huddle_store::{Table, TableFile};
 use huddle_types::{Destination, GroupId, PeerId, codec};
 
 use super::*;
@@ -176,4 +177,43 @@ fn replayed_redirect_changes_no_purchase_at_a_till_that_misses_the_first_hellos(
         let view = world.wait_for_submission(customer, STALL, "lunch");
         assert_eq!((view.state, view.failover_group_id), (SubmissionState::Applied, None), "is_new_id {is_new_id}");
     }
+}
+
+/// Bug 2871.
+#[test]
+fn standby_that_deleted_its_closed_failover_stall_under_release_0_5_0_opens_no_other() {
+    const LATER_ROWS: Table<Vec<u8>, ()> = Table::new("device.later_rows");
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    let (failover_id, device) = (world.fail_over(), world.users[STANDBY].device);
+    world.run_on_node(STANDBY, |node| node.get_group(failover_id)?.submit("close".parse().unwrap(), Request::Dissolve {}));
+    world.expect_phase(STANDBY, failover_id, Phase::Dissolved);
+    world.run_on_node(STANDBY, |node| node.delete_last_copy(failover_id));
+    world.stop_device(device);
+    let config = disk::build_node_config(&world.devices[device].directory);
+    let state_directory = config.state_directory.unwrap().join(world.users[STANDBY].key.to_string());
+    for path in [state_directory.join("device.redb"), config.data_directory.join("device-export.redb")] {
+        assert!(path.exists());
+        let mut file = TableFile::open_file(&path).unwrap();
+        // Release 0.5.0 writes no row of these variants.
+        (16..=u8::MAX).for_each(|variant| file.delete_row(&LATER_ROWS, &codec::encode(&(variant, failover_id))));
+        file.commit().unwrap();
+    }
+    world.start_device(device, None);
+    assert!(world.buy_with_new_ticket().is_withdrawn);
+}
+
+/// Bug 2874.
+#[test]
+fn standby_that_leaves_after_a_failover_and_joins_again_fails_over() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    let failover_id = world.fail_over();
+    world.start_device(world.users[TILL].device, None);
+    world.expect_phase(TILL, failover_id, Phase::Following);
+    world.run_on_group(STANDBY, STALL, Group::leave);
+    let origin_id = world.groups[STALL].id;
+    [failover_id, origin_id].into_iter().for_each(|id| world.expect_phase(STANDBY, id, Phase::Left));
+    let invite = world.run_on_node(TILL, |node| node.get_group(origin_id)?.create_invite());
+    world.run_on_node(STANDBY, |node| node.join_group(&invite, "Sam"));
+    world.expect_phase(STANDBY, origin_id, Phase::Following);
+    assert_ne!(world.fail_over(), failover_id);
 }
