@@ -191,7 +191,8 @@ impl DeviceStore {
         let needed_bytes = self.reserved_bytes.saturating_add(segment_bytes * SEGMENT_SPACE_FACTOR);
         // A file system that reports no size has no known limit.
         let lacks_space = |path: &&PathBuf| {
-            statvfs(*path).is_ok_and(|stat| stat.f_blocks > 0 && stat.f_bavail.saturating_mul(stat.f_frsize) < needed_bytes)
+            statvfs(*path)
+                .is_ok_and(|stat| stat.f_blocks > 0 && stat.f_bavail.saturating_mul(stat.f_frsize) < needed_bytes)
         };
         let full_path = self.directories.iter().filter(|_| segment_bytes > 0).find(lacks_space);
         full_path.map_or(Ok(()), |path| Err(io::Error::from(io::ErrorKind::StorageFull)).with_path(path))

@@ -12,8 +12,8 @@ use huddle_types::{GroupId, PublicKey, Rejection};
 
 use super::context::{Context, GroupContext};
 use super::format::{describe_wait_reason, format_account, format_code, format_money, format_table};
-use super::group_selection::get_vendor;
 use super::group_selection::get_failover_origin;
+use super::group_selection::get_vendor;
 use super::output::{Unsuccessful, build_error};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(200);

@@ -64,7 +64,9 @@ fn correct_kitty_output(name: &str, line: &str, expected: &mut Value) {
 fn correct_order_numbers(value: &mut Value) {
     match value {
         Value::Array(items) => items.iter_mut().for_each(correct_order_numbers),
-        Value::Object(fields) if fields.get("order_number") == Some(&json!("000")) => fields["order_number"] = json!("JY000"),
+        Value::Object(fields) if fields.get("order_number") == Some(&json!("000")) => {
+            fields["order_number"] = json!("JY000")
+        }
         Value::Object(fields) => fields.values_mut().for_each(correct_order_numbers),
         _ => {}
     }

@@ -113,7 +113,9 @@ pub fn delete_group(world: &mut World) -> Option<()> {
     if let (Some(Ok(())), Some(position)) = (&result, last_sale) {
         check_deleted_sale(world, device, group, position);
     }
-    if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy | huddle_node::Error::UnsavedSales))) && world.rng.random_bool(0.3) {
+    if matches!(result, Some(Err(huddle_node::Error::UnconfirmedCopy | huddle_node::Error::UnsavedSales)))
+        && world.rng.random_bool(0.3)
+    {
         world.history.groups_with_lost_copy.insert(group);
         result = world.call_node(device, "delete_last_copy", name, |node| node.delete_last_copy(group_id));
     }

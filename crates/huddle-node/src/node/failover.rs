@@ -116,7 +116,8 @@ impl Node {
             status.is_ok_and(|status| status.phase == Phase::Leaving)
         };
         let failovers = self.device.read_known_stalls(proof.key).list_genesis_records().into_iter();
-        let ids = failovers.filter(|each| each.get_failover_origin() == Some(origin)).map(|each| each.compute_group_id());
+        let ids =
+            failovers.filter(|each| each.get_failover_origin() == Some(origin)).map(|each| each.compute_group_id());
         let left_ids = Vec::from_iter(ids.filter(|&id| get_end(id) == Some(StallEnd::Left) || is_leaving(id)));
         let rows = left_ids.into_iter().map(|id| Row::StallEnd(id, StallEnd::LeftBeforeRejoin));
         store.commit_new_rows(rows, Durability::Synced)

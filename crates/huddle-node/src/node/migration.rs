@@ -65,8 +65,10 @@ impl Node {
         if results.is_empty() || results.iter().any(Result::is_ok) {
             let key = self.get_public_key();
             let can_move = |engine: &Engine, now| Ok(engine.has_ended() || engine.get_status(now).voters != [key]);
-            let is_moved = |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
-            let moved_ids = Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
+            let is_moved =
+                |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
+            let moved_ids =
+                Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
             self.device.context.store.record_retirement(moved_ids)?;
         }
         let retire_group =

@@ -227,7 +227,11 @@ impl Register {
         let row = StallRow::from_statement(&statement);
         let attestation = statement.get_known_stalls().and_then(|known| known.get_attestation());
         if row.vendor_key.is_some() && attestation.is_none_or(|each| each.challenge != Some(self.challenge)) {
-            self.add_problem(format!("the statement of \"{}\" ({}) does not sign the challenge", row.name, row.group));
+            self.add_problem(format!(
+                "the statement of \"{}\" ({}) does not sign the challenge; if the stall has continued on a retired \
+                 device, run `huddle confirm-device` there",
+                row.name, row.group
+            ));
             return Ok(());
         }
         eprintln!("Collected \"{}\": {} {}.", row.name, row.takings, row.currency);

@@ -185,7 +185,9 @@ fn standby_that_deleted_its_closed_failover_stall_under_release_0_5_0_opens_no_o
     const LATER_ROWS: Table<Vec<u8>, ()> = Table::new("device.later_rows");
     let mut world = open_stall(Medium::Broadcast, 0.0, 2);
     let (failover_id, device) = (world.fail_over(), world.users[STANDBY].device);
-    world.run_on_node(STANDBY, |node| node.get_group(failover_id)?.submit("close".parse().unwrap(), Request::Dissolve {}));
+    world.run_on_node(STANDBY, |node| {
+        node.get_group(failover_id)?.submit("close".parse().unwrap(), Request::Dissolve {})
+    });
     world.expect_phase(STANDBY, failover_id, Phase::Dissolved);
     world.run_on_node(STANDBY, |node| node.delete_last_copy(failover_id));
     world.stop_device(device);
