@@ -26,6 +26,8 @@ random sequences stalled too.
 - **No probe from a current node outside a roster of seven or more.** Those runs converged, but the stuck scenario 7200394, whose roster falls to five, did not. The bound also
   ignored a larger `min_voters`. It is now any roster above both four and `min_voters`: that retains no sleeper, and the ledger sizes its additions by the voters that it has heard.
 - **That exemption without a condition.** Old events defeat the ledger's check too ([bug 2832](bugs/bug-2832-old-events-admit-absent-member.md)), so the node must have watched the group order.
+- **Watching alone.** On the scoreboard's three seeds the arrival p99 of `pocketed` had risen from 10.0 to 13.6 s, and single runs without gossip repair still did not converge.
+  A node that hears a large quorum directly while it orders now needs no probe.
 
 ## Costs and limits
 

@@ -108,6 +108,11 @@ impl JournalIndex {
         }
     }
 
+    /// Returns the number of finished blocks.
+    pub fn get_height(&self) -> Height {
+        self.first_height + self.blocks.len().saturating_sub(1) as Height
+    }
+
     fn get_block(&self, height: Height) -> Option<&Block> {
         self.blocks.get(usize::try_from(height.checked_sub(self.first_height)?).ok()?)
     }

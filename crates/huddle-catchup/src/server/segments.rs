@@ -32,6 +32,8 @@ pub(super) struct Gap {
     pub held: Frontier,
     /// It has overheard the events that arrived from this time on.
     pub buffer_start: Instant,
+    /// Whether it also gets the uncited events of avoided voters.
+    pub needs_uncited: bool,
 }
 
 impl Gap {
@@ -40,7 +42,7 @@ impl Gap {
         shared.journal.iter_entries(self.height).filter(|(_, Entry { event, arrival_time, .. })| {
             *arrival_time <= self.buffer_start
                 && self.held.get(&event.id.voter) < Some(&event.id.sequence)
-                && !shared.journal.is_uncited(event)
+                && (self.needs_uncited || !shared.journal.is_uncited(event))
         })
     }
 }

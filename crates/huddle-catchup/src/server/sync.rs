@@ -77,7 +77,15 @@ fn is_idle_follower(ledger: &Ledger, demand: &Demand, state: &SyncState) -> bool
 fn find_own_gap(shared: &Shared, demand: &Demand, state: &SyncState) -> Option<Gap> {
     let summary = state.summary.as_ref()?;
     let held = shared.journal.expand_summary(summary)?;
-    Some(Gap { height: summary.height, first_height: summary.first_height, held, buffer_start: demand.buffer_start })
+    // An event that nobody cites may have decided one of this node's blocks, and a strict request follows a failed attempt.
+    let needs_uncited = demand.is_strict() && summary.height < shared.journal.get_height();
+    Some(Gap {
+        height: summary.height,
+        first_height: summary.first_height,
+        held,
+        buffer_start: demand.buffer_start,
+        needs_uncited,
+    })
 }
 
 impl SyncServer {
@@ -195,7 +203,8 @@ impl SyncServer {
                 continue;
             }
             let buffer_start = if is_closed { Instant::default() } else { demand.buffer_start };
-            let gap = Gap { height, first_height: height, held: Default::default(), buffer_start };
+            let gap =
+                Gap { height, first_height: height, held: Default::default(), buffer_start, needs_uncited: false };
             let plan = self.create_plan(context, shared, demand, Some(index), gap);
             let is_better =
                 |plan: &Plan| best.as_ref().is_none_or(|best| plan.byte_count < best.byte_count + PREFERENCE_BYTES);
@@ -227,8 +236,13 @@ impl SyncServer {
         };
         // A new checkpoint replaces no unordered event.
         let height = ledger.height();
-        let live_gap =
-            Gap { height, first_height: height, held: Default::default(), buffer_start: demand.buffer_start };
+        let live_gap = Gap {
+            height,
+            first_height: height,
+            held: Default::default(),
+            buffer_start: demand.buffer_start,
+            needs_uncited: false,
+        };
         let live_bytes =
             if is_multi_hop { live_gap.iter_entries(shared).map(|(_, entry)| entry.byte_count).sum() } else { 0 };
         let is_busy =

@@ -21,7 +21,7 @@ macro_rules! build_probe_inputs {
             order: &$engine.order,
             consensus: &$engine.consensus,
             freshness: &mut $engine.freshness,
-            period: $engine.gossip.get_period(),
+            gossip: &$engine.gossip,
             is_chain_broken: $engine.watchdog.is_chain_broken(),
         }
     };
@@ -274,7 +274,7 @@ impl Engine {
 
     fn check_departure(&mut self) -> bool {
         with_context!(self, |context| {
-            self.membership.check_departure(context, &mut self.outbox, &self.gossip, &mut build_probe_inputs!(self))
+            self.membership.check_departure(context, &mut self.outbox, &mut build_probe_inputs!(self))
         })
     }
 

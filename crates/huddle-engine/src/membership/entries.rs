@@ -110,13 +110,7 @@ impl Membership {
     }
 
     /// Returns whether to sign the result of [`Self::find_departure`] now. Otherwise it schedules another call.
-    pub fn check_departure(
-        &mut self,
-        context: &mut Context,
-        outbox: &mut Outbox,
-        gossip: &Gossip,
-        inputs: &mut ProbeInputs,
-    ) -> bool {
+    pub fn check_departure(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
         let (node, roster) = (context.node(), context.ledger.roster());
         let is_in_quorum = node.status.signing_voter.is_some() && !inputs.is_chain_broken;
         // If the quorum is the whole roster, the certificate of the change shows that each remaining voter is present.
@@ -126,9 +120,9 @@ impl Membership {
         // A stall passes its vote on or dissolves only from one open voter. An absent one would keep all leavers in the roster.
         if node.local.is_leaving && node.get_vendor_key().is_some() {
             let is_open = |voter: &&Voter| node.ledger.get_account(voter.account).is_some_and(Account::is_open);
-            if !self.roll_call.list_available_voters(node, gossip).iter().any(is_open) {
+            if !self.roll_call.list_available_voters(node, inputs.gossip).iter().any(is_open) {
                 self.roll_call.start_call(context, outbox, ROLL_CALL_INTERVAL);
-                context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.period)));
+                context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.gossip.get_period())));
                 return false;
             }
         }

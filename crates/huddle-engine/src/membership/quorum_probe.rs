@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use huddle_consensus::Consensus;
-use huddle_types::{EventId, Genesis, Instant, Operation};
+use huddle_gossip::Gossip;
+use huddle_types::{EventId, Genesis, Instant, Operation, Voter};
 use rand::RngExt;
 
 use super::queue_operation;
@@ -21,13 +22,15 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// Events that are ordered within this time of a node's return may be old ones that it has only just fetched.
 const REPLAY_TIME: Duration = Duration::from_secs(3);
+/// A voter is in range if its own frame has arrived within this time.
+const RANGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a probe needs from the other components.
 pub(crate) struct ProbeInputs<'a> {
     pub order: &'a OrderState,
     pub consensus: &'a Consensus,
     pub freshness: &'a mut Freshness,
-    pub period: Duration,
+    pub gossip: &'a Gossip,
     /// Whether the group orders without this voter's events.
     pub is_chain_broken: bool,
 }
@@ -44,7 +47,8 @@ pub(super) struct QuorumProbe {
     /// What the running probe waits for, and when it started.
     running: Option<(Target, Instant)>,
     backoff_exponent: u32,
-    /// Since when this node has followed a [large roster](is_large_roster_addition) that it waits to enter.
+    /// Since when this node has waited for a vote, with an ordered probe or as a current node beside a
+    /// [large roster](is_large_roster_addition).
     observing_since: Option<Instant>,
 }
 
@@ -57,6 +61,12 @@ fn is_probe_entry(operation: &Operation) -> bool {
 fn is_large_roster_addition(NodeView { ledger, key, .. }: NodeView) -> bool {
     let min_voters = ledger.genesis().min_voters.max(Genesis::DEFAULT_MIN_VOTERS);
     ledger.roster().voters.len() > min_voters.into() && ledger.roster().find_voter_by_key(&key).is_none()
+}
+
+fn is_quorum_in_range(NodeView { now, ledger, .. }: NodeView, gossip: &Gossip) -> bool {
+    let is_in_range =
+        |voter: &&Voter| gossip.find_neighbor(voter.id).is_some_and(|(_, time)| now - time < RANGE_TIMEOUT);
+    ledger.roster().voters.iter().filter(is_in_range).count() >= ledger.roster().get_quorum()
 }
 
 impl QuorumProbe {
@@ -76,17 +86,20 @@ impl QuorumProbe {
 
     /// Records whether this node `needs_vote`. In a slow group it can then observe the quorum sooner than it can probe it.
     pub fn update_observation(&mut self, node: NodeView, needs_vote: bool) {
-        let has_recent_ledger = node.status.is_fresh || matches!(self.running, Some((Target::OrderedEntry, _)));
-        let is_observing = needs_vote && has_recent_ledger && is_large_roster_addition(node);
+        let can_start = matches!(self.running, Some((Target::OrderedEntry, _)))
+            || node.status.is_fresh && is_large_roster_addition(node);
+        let is_observing = needs_vote && (can_start || self.observing_since.is_some());
         self.observing_since = is_observing.then(|| self.observing_since.unwrap_or(node.now));
     }
 
     /// Returns whether a probe was ordered before its timeout, and consumes it. Otherwise it starts or continues one, and
     /// schedules another call.
     pub fn check_quorum(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
-        if self.observing_since.is_some_and(|since| context.progress.ordered_at >= Some(since + REPLAY_TIME))
-            && context.progress.is_ordering(context.now)
-        {
+        let node = context.node();
+        let has_observed_quorum =
+            self.observing_since.is_some_and(|since| node.progress.ordered_at >= Some(since + REPLAY_TIME))
+                || is_large_roster_addition(node) && is_quorum_in_range(node, inputs.gossip);
+        if has_observed_quorum && node.progress.is_ordering(node.now) {
             *self = Self::default();
             return true;
         }
@@ -124,7 +137,7 @@ impl QuorumProbe {
                 queue_operation(context.node(), outbox, barrier);
             }
         }
-        context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.period)));
+        context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.gossip.get_period())));
         false
     }
 }
