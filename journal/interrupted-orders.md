@@ -13,7 +13,7 @@ The device only polls a request that it has left or that has timed out. Once the
 | --- | --- |
 | Send it with a stale send time, which a till orders only after the deadline | Rejected: it hands the request to a dishonest till, and gets no `Open` that keeps the retries alive |
 | Poll, whatever follows | A retry at the same till, after a short outage, would wait up to 60 s for A to lapse |
-| **Poll, unless a second attempt waits at the same stall** | Chosen. That stall pays only one of them. |
+| **Poll, unless a retry of its amount waits at the same stall** | Chosen. That stall pays only one of them. |
 
 ## Linking B to A
 
@@ -26,7 +26,7 @@ The device only polls a request that it has left or that has timed out. Once the
 | **B signs A's tag with the last byte raised** | Chosen. No rule or format changes. |
 
 B then lacks the tag of its own id. So a chosen id first asks the stall whether another device has paid it. A device with only the key that later repeats B's id gets
-`ambiguous_id`, because the stall lists another one. A member's entry has no free field, so a purchase under a `--with-ledger` code is never linked: as a retry it is
+`ambiguous_id`, because a failover stall reports an incomplete index. Other stalls do not, so a chosen id is not linked there (bug 2851). A member's entry has no free field, so a purchase under a `--with-ledger` code is never linked: as a retry it is
 refused, and as a first attempt it is only withheld.
 
 ## Refunding
@@ -37,11 +37,17 @@ refused, and as a first attempt it is only withheld.
 | Refund a sale that its seller never showed as ordinary | It needs a barrier at the other stall, a stored state per sale, and still refunds a sale that was served just before a crash. It can also meet the late-sale refund of A. Not built. |
 | **List one sale of the pair, and let staff refund or accept it** | Chosen. It stores nothing but the acceptance. |
 
-Only one sale is listed, so that two staff devices refund the same position and the ledger rejects the second refund. It is the retry, unless the other is late on that
-device or the retry's stall has closed. A late sale loses its automatic refund once the other is refunded.
+Only one sale is listed, so that two staff devices refund the same position and the ledger rejects the second refund. It is the retry, unless its stall has closed.
+A late sale with another attempt has no automatic refund.
 
 Staff devices find pairs by reading the logs of a vendor's stalls into memory. A stored index by tag would add a random write to each sale's commit, also at
 the many stalls that never fail over.
+
+## The first version
+
+It decided per pair of purchases: A was "replaced" once any retry was signed, any refund ended a pair, and each device preferred its own late sale. A tester broke
+that in nine ways (bugs 2850 to 2858), although 597 orders under load, 26 of them charged twice, were all reported. The rules now read the order: an attempt is signed
+or sent only while none is paid and none is unanswered at its stall, and an order is listed while its net charges exceed its amount.
 
 ## Evidence
 

@@ -362,10 +362,8 @@ impl LateSales {
     /// Returns `None` unless the sale at `position` is late or a second charge.
     pub fn get_state(&self, position: Position) -> Option<State> {
         match (self.states.get(&position), self.repeated_sales.get(&position)) {
-            // An order that was served under its other sale would otherwise be free.
-            (Some(State::Undisplayed | State::RefundAt(_)), Some(sale)) if sale.other_attempt.is_refunded => {
-                Some(State::Manual)
-            }
+            // Another device may be refunding the other sale, and the order would then be free.
+            (Some(State::Undisplayed | State::RefundAt(_)), Some(_)) => Some(State::Manual),
             (None, Some(sale)) if sale.is_excess => Some(State::Manual),
             (state, _) => state.copied(),
         }

@@ -297,7 +297,7 @@ impl Customer {
     pub fn supersede_purchases(&self, context: &Context, purchase: &NewPurchase) -> Result<()> {
         let (group_id, state) = (purchase.genesis.compute_group_id(), self.state.lock());
         let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
-        purchase.check_visits(&tables, now_ms)?;
+        purchase.check_visits(&tables, context.environment.read_monotonic(), now_ms)?;
         let unsigned = tables.customer.get_purchases(group_id).iter_unsigned();
         let attempts = unsigned
             .filter(|each| !purchase.is_further_order && matches!(each.order.request, Request::Purchase { .. }));
@@ -341,10 +341,18 @@ impl Customer {
                 }
                 return Ok(());
             }
-            purchase.check_visits(&context.store.lock_tables(), context.read_wall_clock())?;
+            purchase.check_visits(&context.store.lock_tables(), now, context.read_wall_clock())?;
             let pending_count = context.store.lock_tables().customer.get_purchases(group_id).count_open();
             if pending_count >= MAX_PENDING_COUNT {
                 return Err(EngineError::Overloaded { pending_count }.into());
+            }
+            let (submitted_ms, sequence) =
+                (context.read_wall_clock(), context.store.lock_tables().customer.get_next_sequence());
+            let record = PurchaseRecord::new(id.clone(), sequence, order.clone(), now, submitted_ms);
+            let withdrawn = context.store.lock_tables().customer.withdraw_late_retry(&code.genesis, &record);
+            if let Some(withdrawn) = withdrawn {
+                record_code(state, context, group_id, code);
+                return commit_submission(context, [Row::Purchase(group_id, Box::new(withdrawn))]);
             }
             let is_refreshed = state.exchanges.get(&group_id).is_some_and(|exchange| exchange.get_refresh_state(now).1);
             let coverage = check_funds(context, code, group_id, &order, is_refreshed);
@@ -358,8 +366,6 @@ impl Customer {
             if !is_covered {
                 exchange.start_refresh(now, purchases);
             }
-            let (submitted_ms, sequence) = (context.read_wall_clock(), tables.customer.get_next_sequence());
-            let record = PurchaseRecord::new(id.clone(), sequence, order, now, submitted_ms);
             let attempts = purchases.iter_unsigned().filter(|each| record.is_second_attempt_of(each));
             let mut records = Vec::from_iter(attempts.map(|each| each.withdraw(Rejection::Superseded, submitted_ms)));
             drop(tables);

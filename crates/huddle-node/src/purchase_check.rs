@@ -4,7 +4,7 @@
 //! only the customer can decide to pay again while an earlier purchase is pending: by leaving its stall, or with a further order.
 
 use huddle_engine::{Engine, Error as EngineError, Request, SubmissionId};
-use huddle_types::{Genesis, GroupId, TimestampMs};
+use huddle_types::{Genesis, GroupId, Instant, TimestampMs};
 
 use crate::context::Context;
 use crate::customer::{PurchaseRecord, VisitState, get_vendor, have_same_origin};
@@ -39,14 +39,14 @@ impl NewPurchase<'_> {
 
     /// Fails if a visit, even a deleted one, has a pending purchase or may have paid under the id. The caller must hold the
     /// customer's lock, because a redirect moves purchases between visits.
-    pub fn check_visits(&self, tables: &Tables, now_ms: TimestampMs) -> Result<()> {
+    pub fn check_visits(&self, tables: &Tables, now: Instant, now_ms: TimestampMs) -> Result<()> {
         let (group_id, vendor, customer) =
             (self.genesis.compute_group_id(), get_vendor(self.genesis), &tables.customer);
         let is_pending = |&(stall_id, record): &(GroupId, &PurchaseRecord)| {
             let visit = &customer.visits[&stall_id];
             // At its own stall, it replaces an unsigned purchase, and as a request it waits for a signed one.
             (stall_id != group_id || self.is_member && record.is_unanswered())
-                && !record.is_left
+                && !customer.is_abandoned(record)
                 && visit.state != VisitState::Dissolved
                 && !(self.is_further_order && have_same_origin(&visit.code.genesis, self.genesis))
         };
@@ -63,7 +63,7 @@ impl NewPurchase<'_> {
         }
         match *self.request {
             Request::Purchase { amount, .. } if self.is_member && !self.is_further_order => {
-                let interrupted_id = customer.find_interrupted_stall(self.genesis, amount, now_ms);
+                let interrupted_id = customer.find_interrupted_stall(self.genesis, amount, now, now_ms);
                 interrupted_id.map_or(Ok(()), |stall_id| Err(Error::UnlinkedRetry(stall_id)))
             }
             _ => Ok(()),

@@ -10,7 +10,7 @@ use huddle_ledger::VerifiedStatement;
 use huddle_types::{Amount, Currency, GroupId, Name, OrderKey, Position, PublicKey, SaleResult};
 use serde::Serialize;
 
-/// The sales of one order, none of which is refunded.
+/// The sales of one order that are not wholly refunded, and together charge more than its price.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct DoubleCharge {
     /// The vendor's name.
@@ -39,8 +39,8 @@ impl fmt::Display for DoubleCharge {
     }
 }
 
-/// The applied sales of each order, with whether any file shows a refund.
-type Orders = BTreeMap<OrderKey, BTreeMap<(GroupId, Position), (Amount, PublicKey, bool)>>;
+/// The applied sales of each order, each with its price, its customer and the refunds that a file shows.
+type Orders = BTreeMap<OrderKey, BTreeMap<(GroupId, Position), (Amount, PublicKey, Amount)>>;
 
 fn collect_orders(statements: &[&VerifiedStatement]) -> Orders {
     let mut orders = Orders::new();
@@ -50,7 +50,8 @@ fn collect_orders(statements: &[&VerifiedStatement]) -> Orders {
                 continue;
             };
             let sale = orders.entry(terms.get_order_key()).or_default().entry((*statement.group(), position));
-            sale.or_insert((terms.get_amount(), *draw.source.get_key(), false)).2 |= refunded > 0;
+            let (.., known_refunded) = sale.or_insert((terms.get_amount(), *draw.source.get_key(), 0));
+            *known_refunded = refunded.max(*known_refunded);
         }
     }
     orders
@@ -66,13 +67,23 @@ pub fn list_double_charges(statements: &[VerifiedStatement], issuer: Option<Publ
     let mut charges = Vec::new();
     for files in files_by_vendor.values().filter(|files| files.iter().any(|each| each.group() != files[0].group())) {
         // A later statement may have the refund, and lack the request.
-        let is_refunded = |&(group, position): &(GroupId, Position)| {
-            files.iter().any(|each| *each.group() == group && each.sales().get_refunded_total(position) > 0)
+        let find_refunded = |&(group, position): &(GroupId, Position)| {
+            files
+                .iter()
+                .filter(|each| *each.group() == group)
+                .map(|each| each.sales().get_refunded_total(position))
+                .max()
         };
         for mut sales in collect_orders(files).into_values().filter(|sales| sales.len() > 1) {
-            sales.retain(|sale, &mut (.., has_refund)| !has_refund && !is_refunded(sale));
+            sales.retain(|sale, (amount, _, refunded)| {
+                *refunded = find_refunded(sale).unwrap_or(0).max(*refunded);
+                refunded < amount
+            });
             let positions = BTreeMap::from_iter(sales.keys().copied());
-            if let Some(&(amount, customer, _)) = sales.values().next().filter(|_| positions.len() > 1) {
+            let net_charge: Amount = sales.values().map(|(amount, _, refunded)| amount - refunded).sum();
+            if let Some(&(amount, customer, _)) =
+                sales.values().next().filter(|sale| positions.len() > 1 && net_charge > sale.0)
+            {
                 let (vendor, currency) = (files[0].genesis().name.clone(), files[0].genesis().currency.clone());
                 charges.push(DoubleCharge { vendor, currency, amount, customer, sales: positions });
             }

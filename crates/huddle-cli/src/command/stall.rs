@@ -154,7 +154,10 @@ fn format_late_sales(group: &GroupContext, sales: &[EntryView]) -> String {
         };
         action.extend(sale.late_sale.and_then(|late| late.other_attempt).map(|other| {
             let state = if other.is_refunded { "refunded" } else { "paid too" };
-            format!("; the same order is {state} at position {} of stall {:.8}", other.position, other.group_id)
+            format!(
+                "; the same order is {state} at position {} of stall {:.8}, so if it was served, one must stay paid",
+                other.position, other.group_id
+            )
         }));
         [
             sale.position.to_string(),

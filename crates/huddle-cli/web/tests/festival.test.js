@@ -160,12 +160,15 @@ test("a staff phone takes a payment for the lost till, and then reopens the stal
   await sam.getByText("Takings28.00 EUR").waitFor();
   await saveScreenshot(sam, "stall-details");
   await clickButton(sam, "Reopen on this device");
-  await submitForm(sam);
+  const [response] = await Promise.all([sam.waitForResponse("**/reopen"), submitForm(sam)]);
+  const { group_id: stallId, stall } = await response.json();
+  assert.ok(stall.previous_group);
   await sam.getByRole("dialog").waitFor({ state: "detached" });
   await waitForItem(sam, "Sales", "+6.00 EUR");
   await payStall(cy, sam, "4");
   const [order = ""] = await readOrder(cy, "4.00 EUR");
-  await waitForItem(sam, "Sales", order, "+4.00 EUR");
+  const row = await waitForItem(sam, "Sales", order, "+4.00 EUR");
+  assert.match((await row.getAttribute("data-key")) ?? "", new RegExp(`^${stallId}-`));
 });
 
 test("the operator pays the vendor for all three stalls from the statements that the wallet saves", async () => {

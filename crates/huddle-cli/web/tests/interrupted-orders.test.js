@@ -70,7 +70,7 @@ test("the retry of an unsigned payment replaces it, and a price code of a lost t
   await waitForDialogText(staffPage, "This code pays only that till");
   await retryOrder(page, code, "8");
   const [, first] = await listPurchases(customer);
-  assert.deepEqual([first?.state, first?.reason], ["withdrawn", "superseded"]);
+  assert.deepEqual([first?.state, first?.reason], ["withdrawn", "lapsed"]);
 
   await clickButton(staffPage, "Show a new code");
   await waitUntil(
@@ -96,6 +96,26 @@ test("the retry of a signed payment leaves it, and the returned till does not ge
   assert.equal((await listPurchases(customer)).find(({ id }) => id === "first")?.state, "unanswered");
   assert.doesNotMatch(await till.runLine(`stall sales --group=${stallId}`), /6\.00/);
 });
+
+for (const route of ["**/leave", "**/stall-payments"]) {
+  test(`a retry is one charge if the first attempt's answer arrives just before the request to ${route}`, async (context) => {
+    const { till, customer, code } = await openStall(context);
+    customer.maxSentBytes = MAX_QUERY_BYTES;
+    await customer.runLine(`buy ${code} 6 --no-wait --lapse-after=600`);
+    await waitUntil(async () => (await listPurchases(customer))[0]?.state === "unanswered");
+    [customer.isDeaf, customer.maxSentBytes] = [true, Infinity];
+    await waitUntil(async () => (await till.runJson("balance")).final === 600);
+    const page = await customer.openWallet();
+    await page.route(route, async (request) => {
+      customer.isDeaf = false;
+      await waitUntil(async () => (await listPurchases(customer))[0]?.state === "paid");
+      await request.continue();
+    });
+    await retryOrder(page, code, "6");
+    await waitUntil(async () => (await customer.runJson("status")).pending_count === 0);
+    assert.equal((await till.runJson("balance")).final, 600);
+  });
+}
 
 test("an order that both tills have charged is shown to staff and to the customer until it is refunded", async (context) => {
   const { till, staff, customer, code, stallId } = await openStallWithStandby(context);

@@ -13,6 +13,7 @@ const LAPSE_AFTER_S = 5;
 /** The group's clock is truncated to seconds, and so is the time by which the seller extrapolates it. */
 const CLOCK_ROUNDING_S = 3;
 const REFUND_DELAY_MS = 300_000;
+const MIN_RESUMED_DELAY_MS = 60_000;
 
 /**
  * Pays 9.00. On a loaded machine the purchase can lapse, and is then repeated with a new id. A pending one keeps its id.
@@ -83,7 +84,7 @@ async function isRefundedInFull(customer) {
   return (await customer.runJson("ticket list"))[0].remaining === 5000;
 }
 
-test("the seller announces the refund of a late sale, keeps its delay across a clock step, and refunds before it leaves", async (context) => {
+test("the seller refunds a late sale when its delay ends, which a step of its clock does not bring forward", async (context) => {
   const { till, seller, customer, page } = await createLateSaleOfRunningSeller(context);
   await waitForDialogText(page, "This device refunds it at");
   await saveScreenshot(page, "late-sale");
@@ -95,8 +96,14 @@ test("the seller announces the refund of a late sale, keeps its delay across a c
   const getLateSale = async () => (await seller.runJson("stall late"))[0];
   await waitUntil(async () => (await getLateSale()).late_sale.refund_at_ms > Date.now() + REFUND_DELAY_MS + 5000);
   const { position } = await getLateSale();
-  await seller.runLine("leave");
-  await waitForDialogText(page, "9.00 EUR refunded");
+  // A restart resumes the delay from the wall clock, with at least a minute left.
+  await seller.setClockOffset(-REFUND_DELAY_MS);
+  await waitUntil(async () => (await getLateSale()).late_sale.refund_at_ms < Date.now());
+  await seller.killNode();
+  await seller.startNode();
+  const restartedPage = await seller.openWallet();
+  await setTimeout(MIN_RESUMED_DELAY_MS);
+  await waitForItem(restartedPage, "Sales", "9.00 EUR refunded");
   await waitUntil(() => isRefundedInFull(customer));
   await assert.rejects(seller.runLine(`stall accept ${position}`), /is refunded/);
 });

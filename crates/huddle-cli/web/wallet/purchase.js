@@ -162,9 +162,17 @@ export async function openPurchaseForm(code, preview, ticket) {
         const outcome = earlier.isSigned ? "may still complete" : "has not been sent";
         const question = `The first attempt is pending, and ${outcome}. Is this the same order?`;
         isFurtherOrder = attempts.askForFurtherOrder(earlier.submission.id, question);
-        // The node replaces an unsigned attempt. It keeps the retry of a signed one at the same till, unless that is left.
-        if (earlier.isSigned && !isFurtherOrder) await fetchJson("POST", `${groupPath}/leave`);
-      } else attempts.checkRepeat(earlier);
+        if (!isFurtherOrder) {
+          // From the leave on, the node takes a purchase of this amount for the retry, whenever the first one's result arrives.
+          await fetchJson("POST", `${groupPath}/leave`);
+          /** @type {Schemas["SubmissionView"]} */
+          const first = await fetchJson("GET", `${groupPath}/submissions/${earlier.submission.id}`);
+          if (first.state === "applied") return first;
+        }
+      } else {
+        attempts.checkRepeat(earlier);
+        isFurtherOrder = Boolean(isVisit && earlier);
+      }
       await checkCurrentFunds(amount).catch(async (error) => {
         if (!mayHaveCredits) throw error;
         // Without a current balance the node keeps the purchase, and judges it once the stall answers.

@@ -33,7 +33,7 @@ export function createStallCode(group) {
  * @returns {boolean} Whether `sale` is late, and neither accepted nor refunded.
  */
 export function isOpenLateSale(sale) {
-  return sale.late_sale?.is_accepted === false && !sale.refunded_amount;
+  return sale.late_sale?.is_accepted === false && (!sale.refunded_amount || Boolean(sale.late_sale.is_duplicate));
 }
 
 /**
@@ -79,7 +79,7 @@ function createLateSaleNotice(group, sale, isCovered = false) {
     : `arrived after its deadline, so the customer may have left or paid in another way. ${nextStep}`;
   const otherCharge = late?.other_attempt?.is_refunded
     ? " The customer paid it again at another till, which has refunded that. Accept this one if the order was served."
-    : " The customer paid the same order at another till too.";
+    : " The customer paid the same order at another till too, so do not refund both if it was served.";
   const [title, text] = late?.is_duplicate
     ? ["Paid twice, serve once", `${order}.${otherCharge} Refund this one, unless two were served.`]
     : [

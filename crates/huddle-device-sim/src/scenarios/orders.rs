@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{Engine, PurchaseState};
+use huddle_engine::{Engine, PurchaseState, Request};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_node::{Group, PurchaseOptions};
 use huddle_radio::RadioConfig;
@@ -11,6 +11,7 @@ use huddle_settlement::{Terms, settle};
 use rand::RngExt;
 
 use super::shop::{FURTHER_ORDER, NEW_ID, STALL, STANDBY, Shop, TILL};
+use crate::disk_fault::DiskFault;
 
 const PRICE: u64 = 600;
 
@@ -181,18 +182,183 @@ fn order_whose_till_crashes_at_any_sync_is_charged_once_or_reported() {
     }
 }
 
+impl Shop {
+    /// Leaves the purchase `"first"` unanswered, while the till has stored it and is out of range.
+    fn open_with_stored_purchase() -> Self {
+        let crash_till = |sync_index| {
+            let mut shop = Self::open(2, &[5000]);
+            assert!(shop.crash_till_during_purchase(sync_index), "no crash followed the storing of the sale");
+            shop.start_till();
+            shop.advance_seconds(1);
+            (!shop.list_sales(PRICE).is_empty()).then_some(shop)
+        };
+        (1..).find_map(crash_till).unwrap()
+    }
+
+    /// Gives the customer a new device with only its key and a new ticket.
+    fn change_to_device_with_key(&mut self) {
+        let devices = [self.world.users[self.customer].device, self.world.add_device(self.customer)];
+        let [first, second] = devices.map(|device| self.world.devices[device].directory.clone());
+        crate::disk::copy_key(&first, &second);
+        self.world.users[self.customer].device = devices[1];
+        self.world.start_device(devices[1], None);
+        self.add_ticket(5000);
+    }
+
+    fn open_with_double_charge() -> Self {
+        let mut shop = Self::open_with_stored_purchase();
+        assert_eq!(shop.retry_order("retry", Retry::PrintedCode), "applied");
+        shop.bring_till_back();
+        assert_eq!(shop.check_excess_charges(1, "double charge"), 1);
+        shop
+    }
+
+    /// Leaves the purchase `"retry"` signed for the failover stall, which has not received it and is out of range.
+    fn interrupt_retry(&mut self) {
+        self.leave_stall();
+        assert_eq!(self.buy_with_printed_code("other", 1), "applied");
+        let code = self.create_price_code(STANDBY, PRICE);
+        self.world.set_partition(&[STANDBY], Some(2));
+        self.start_purchase(&code, "retry", PRICE, NEW_ID).unwrap();
+        self.advance_seconds(3);
+        assert_eq!(self.get_purchase("retry").state, PurchaseState::Unanswered);
+    }
+}
+
+/// Bug 2850.
+#[test]
+fn retry_is_withdrawn_once_if_the_left_purchase_is_paid_before_it() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.leave_stall();
+    shop.bring_till_back();
+    assert_eq!(shop.buy_with_printed_code("retry", PRICE), "already_paid");
+    assert_eq!(shop.buy_with_printed_code("second-order", PRICE), "applied");
+}
+
+/// Bug 2851.
+#[test]
+fn id_of_a_retry_at_the_reopened_stall_does_not_pay_again_on_a_device_with_only_the_key() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.interrupt_purchase("first", PRICE, NEW_ID);
+    shop.leave_stall();
+    let reopen = |node: &huddle_node::Node| {
+        node.reopen_stall(&node.get_group(shop.world.groups[STALL].id)?)?.create_customer_code()
+    };
+    let code = shop.world.run_on_node(STANDBY, reopen).into();
+    assert_eq!(shop.buy(&code, "retry", PRICE, PurchaseOptions::default()), "applied");
+    shop.change_to_device_with_key();
+    assert_eq!(shop.buy(&code, "retry", PRICE, PurchaseOptions::default()), "applied");
+    assert_eq!(shop.list_sales(PRICE).len(), 1);
+}
+
+/// Bug 2852.
+#[test]
+fn purchase_of_another_amount_neither_awaits_nor_sends_the_left_one() {
+    let mut shop = Shop::open(1, &[5000]);
+    shop.interrupt_purchase("first", PRICE, NEW_ID);
+    shop.leave_stall();
+    shop.start_till();
+    assert_eq!(shop.buy_with_printed_code("other", 300), "applied");
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "first"), "lapsed");
+}
+
+/// Bug 2853.
+#[test]
+fn partial_refund_leaves_a_double_charge_reported() {
+    let mut shop = Shop::open_with_double_charge();
+    let (group_id, sale) = shop.list_flagged_sales(STANDBY).remove(0);
+    let request = Request::Refund { position: sale.position, amount: Some(50), reference: String::new() };
+    shop.world.run_on_node(STANDBY, |node| node.get_group(group_id)?.submit("part".parse().unwrap(), request));
+    shop.bring_till_back();
+    assert_eq!(
+        (shop.count_duplicates_of_staff(), shop.count_duplicates_of_customer(), shop.count_duplicates_of_settlement()),
+        ([1, 1], 1, 1)
+    );
+}
+
+/// Bug 2854.
+#[test]
+fn late_sale_has_no_automatic_refund_beside_its_retry_which_every_device_lists() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.make_stall_present();
+    shop.advance_seconds(1);
+    let device = shop.world.users[TILL].device;
+    shop.world.scheduler.lock_state().disk_faults.insert(device, DiskFault::SlowSyncs(Duration::from_secs(20)));
+    shop.start_purchase(&shop.get_printed_code(), "first", PRICE, PurchaseOptions { timeout_s: Some(5), ..NEW_ID })
+        .unwrap();
+    shop.advance_seconds(1);
+    shop.world.scheduler.lock_state().disk_faults.remove(&device);
+    shop.world.set_partition(&[TILL], Some(1));
+    shop.advance_seconds(3);
+    assert_eq!(shop.retry_order("retry", Retry::PrintedCode), "applied");
+    shop.advance_seconds(20);
+    assert!(shop.list_flagged_sales(TILL)[0].1.late_sale.unwrap().is_refund_automatic);
+    shop.bring_till_back();
+    for user in [TILL, STANDBY] {
+        let sales =
+            Vec::from_iter(shop.list_flagged_sales(user).into_iter().map(|(id, sale)| (id, sale.late_sale.unwrap())));
+        assert!(sales.iter().all(|(_, late)| !late.is_refund_automatic));
+        let duplicate_ids = sales.iter().filter(|(_, late)| late.is_duplicate).map(|(id, _)| *id);
+        assert_eq!(Vec::from_iter(duplicate_ids), [shop.get_purchase("retry").group_id]);
+    }
+}
+
+/// Bug 2855.
+#[test]
+fn third_attempt_awaits_the_first_at_their_stall() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.interrupt_retry();
+    let failover_id = shop.get_purchase("retry").group_id;
+    shop.world.run_on_node(shop.customer, |node| node.get_group(failover_id)?.leave());
+    shop.start_purchase(&shop.get_printed_code(), "third", PRICE, NEW_ID).unwrap();
+    shop.world.set_partition(&[TILL], None);
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "third"), "already_paid");
+}
+
+/// Bug 2856.
+#[test]
+fn signed_retry_is_withheld_once_the_first_attempt_is_paid() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.interrupt_retry();
+    shop.world.set_partition(&[TILL], None);
+    shop.world.run_on_group(shop.customer, STALL, Group::wake);
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "first"), "applied");
+    shop.world.set_partition(&[STANDBY], None);
+    shop.advance_seconds(100);
+    assert_eq!(shop.get_purchase("retry").reason.as_deref(), Some("lapsed"));
+}
+
+/// Bug 2857.
+#[test]
+fn step_of_the_customer_clock_does_not_unlink_the_retry() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.set_clock_offset(shop.customer, 660_000);
+    assert_eq!(shop.retry_order("retry", Retry::PrintedCode), "applied");
+    shop.bring_till_back();
+    assert_eq!(shop.check_excess_charges(1, "clock step"), 1);
+}
+
+/// Bug 2858.
+#[test]
+fn accepted_retry_ends_the_pair_also_after_its_stall_has_closed() {
+    let mut shop = Shop::open_with_double_charge();
+    let (group_id, sale) = shop.list_flagged_sales(STANDBY).remove(0);
+    shop.world.run_on_node(STANDBY, |node| {
+        let group = node.get_group(group_id)?;
+        group.update(|engine, now| engine.accept_late_sale(now, sale.position))?;
+        group.submit("close".parse().unwrap(), Request::Dissolve {})
+    });
+    shop.advance_seconds(10);
+    assert_eq!(shop.list_flagged_sales(STANDBY), []);
+}
+
 /// Bug 271.
 #[test]
 fn id_that_another_device_pays_again_at_the_returned_till_is_reported() {
     let mut shop = Shop::open(2, &[5000]);
     let (customer, first_device) = (shop.customer, shop.world.users[shop.customer].device);
     shop.stop_till();
-    let second_device = shop.world.add_device(customer);
-    let [first, second] = [first_device, second_device].map(|device| shop.world.devices[device].directory.clone());
-    crate::disk::copy_key(&first, &second);
-    shop.world.users[customer].device = second_device;
-    shop.world.start_device(second_device, None);
-    shop.add_ticket(5000);
+    shop.change_to_device_with_key();
     assert_eq!(shop.buy_with_printed_code("order", PRICE), "applied");
     shop.world.users[customer].device = first_device;
     shop.start_till();

@@ -221,6 +221,7 @@ fn refused_join_leaves_the_visit_usable() {
     shop.advance_seconds(5);
     let status = shop.world.run_on_group(shop.customer, STALL, Group::get_status);
     assert!(status.is_visit && status.is_participating());
+    assert_eq!(status.fault.map(|fault| fault.code).as_deref(), Some("join_rejected"));
     assert_eq!(shop.redeem_top_up(status.group_id, 2000), SubmissionState::Applied);
     shop.add_ticket(100);
     let options = PurchaseOptions { ticket: Some(shop.tickets[1].ticket.key), ..NEW_ID };

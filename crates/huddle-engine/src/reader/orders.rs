@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use huddle_store::{Direction, subtract_range};
-use huddle_types::{LogRecord, OrderKey, Position};
+use huddle_types::{Amount, LogRecord, OrderKey, Position};
 
 use super::GroupReader;
+use crate::late_sales::State;
 use crate::{OtherAttempt, Result};
 
 /// A sale whose order has another one.
@@ -22,10 +23,12 @@ pub struct RepeatedSale {
 pub struct OrderSale {
     /// The order that it pays.
     pub key: OrderKey,
-    /// Whether staff have refunded it, wholly or in part.
-    pub is_refunded: bool,
-    /// Whether this device lists it as late.
-    pub is_late: bool,
+    /// Its price.
+    pub amount: Amount,
+    /// The sum of its refunds.
+    pub refunded_amount: Amount,
+    /// Whether staff have accepted it on this device.
+    pub is_accepted: bool,
 }
 
 /// The positions that [`crate::Engine::scan_order_keys`] has yet to read.
@@ -63,8 +66,9 @@ impl GroupReader<'_> {
             (position < self.node.store.get_log_length()).then(|| self.node.store.get_record(position)).transpose()?;
         Ok(record.flatten().as_ref().and_then(find_order_key).map(|key| OrderSale {
             key,
-            is_refunded: self.node.ledger.sales().get_refunded_total(position) > 0,
-            is_late: self.late_sales.is_late(position),
+            amount: self.node.ledger.sales().find_sale(position).map_or(0, |sale| sale.get_amount()),
+            refunded_amount: self.node.ledger.sales().get_refunded_total(position),
+            is_accepted: self.late_sales.get_state(position) == Some(State::Accepted),
         }))
     }
 }

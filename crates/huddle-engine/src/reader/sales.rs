@@ -49,7 +49,12 @@ impl GroupReader<'_> {
         let positions =
             self.late_sales.iter_unaccepted_positions().rev().filter(|&each| each < self.node.status.reported_length);
         let sales = positions.filter_map(|position| self.read_late_sale(position).transpose());
-        let is_open = |sale: &EntryView| sale.refunded_amount == Some(0);
+        // A second charge is listed for as long as the order's charges exceed its amount.
+        let is_excess =
+            |position| self.late_sales.get_repeated_sales().get(&position).is_some_and(|sale| sale.is_excess);
+        let is_open = |sale: &EntryView| {
+            sale.refunded_amount == Some(0) || is_excess(sale.position) && sale.refunded_amount < sale.amount
+        };
         sales.filter(|sale| sale.as_ref().map_or(true, is_open)).take(MAX_LISTED_LATE_SALES).collect()
     }
 

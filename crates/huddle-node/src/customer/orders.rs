@@ -1,56 +1,82 @@
-//! Relates the attempts of one order: a signed purchase that the customer has left, and its retries at the vendor's other stalls.
+//! Relates the attempts of one order: a signed purchase that the customer has left, and its retries at the vendor's stalls.
 //!
-//! **The device never causes a second charge.** It withholds a request that it has left, and withdraws the retry if that request
-//! turns out to be paid first. If both stalls execute the order all the same, its attempts have one [`huddle_types::OrderKey`],
-//! by which the customer, the staff and the operator each find the pair.
+//! **The device never causes a second charge.** It signs or sends an attempt only while it knows of no paid attempt of that
+//! order, and has none unanswered at the same stall. If two stalls execute the order all the same, its attempts have one
+//! [`huddle_types::OrderKey`], by which the customer, the staff and the operator each find the pair.
 
-use huddle_types::{Amount, Genesis, GroupId, PurchaseTag, Rejection, TimestampMs};
+use std::time::Duration;
+
+use huddle_types::{Amount, Genesis, GroupId, Instant, PurchaseTag, Rejection, TimestampMs};
 
 use super::records::{Progress, PurchaseRecord};
-use super::tables::CustomerTables;
+use super::tables::{CustomerTables, get_vendor};
 
-/// A purchase of the same amount counts as a retry for this long.
-const RETRY_WINDOW_MS: u64 = 600_000;
+/// A purchase of the same amount counts as a retry for this long, by the monotonic clock or by the wall clock.
+const RETRY_WINDOW: Duration = Duration::from_secs(600);
+/// How many of the device's latest purchases are searched for the paid attempt of a retry.
+const MAX_SEARCHED_COUNT: usize = 32;
 
 impl PurchaseRecord {
-    /// Returns whether a purchase of `amount` at `submitted_ms` may be a retry of this one, which the customer has left.
-    fn may_be_retried_by(&self, amount: Amount, submitted_ms: TimestampMs) -> bool {
-        let is_recent = submitted_ms.saturating_sub(self.submitted_ms) <= RETRY_WINDOW_MS;
+    /// For a purchase of an earlier run, that is at most its timeout before this run's start.
+    fn get_submission_time(&self) -> Option<Instant> {
+        Some(self.deadline?.saturating_sub(Duration::from_secs(self.order.timeout_s.into())))
+    }
+
+    /// Returns whether a purchase of `amount` at `now` or `now_ms` may be a retry of this one, which the customer has left.
+    fn may_be_retried_by(&self, amount: Amount, now: Option<Instant>, now_ms: TimestampMs) -> bool {
+        let is_recent = Duration::from_millis(now_ms.saturating_sub(self.submitted_ms)) <= RETRY_WINDOW
+            || now.zip(self.get_submission_time()).is_some_and(|(now, time)| now - time <= RETRY_WINDOW);
         self.is_left && self.order.amount == amount && is_recent
     }
 
     fn is_retry_of(&self, first: &Self) -> bool {
-        self.is_second_attempt_of(first) && first.may_be_retried_by(self.order.amount, self.submitted_ms)
+        self.is_second_attempt_of(first)
+            && first.may_be_retried_by(self.order.amount, self.get_submission_time(), self.submitted_ms)
     }
 
-    fn is_charged(&self) -> bool {
-        self.get_refunded_amount() == Some(0)
+    /// Returns what is paid and not refunded.
+    fn get_net_charge(&self) -> Amount {
+        self.get_refunded_amount().map_or(0, |refunded| self.order.amount.saturating_sub(refunded))
+    }
+
+    fn withdraw_after_payment(&self, paid: &Self, now_ms: TimestampMs) -> Self {
+        let is_repetition = (self.order.amount, &self.order.memo) == (paid.order.amount, &paid.order.memo);
+        self.withdraw(if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied }, now_ms)
     }
 }
 
 impl CustomerTables {
-    /// Returns whether a later attempt of the order of `record` is or may be paid. No new purchase is then a second attempt of `record`.
-    pub fn is_replaced(&self, record: &PurchaseRecord) -> bool {
-        self.iter_attempts(record).any(|(_, other)| other.sequence > record.sequence && other.may_be_paid())
+    /// Returns whether the device has the receipt of a paid attempt of the order of `record`.
+    fn is_order_paid(&self, record: &PurchaseRecord) -> bool {
+        self.iter_attempts(record).any(|(_, attempt)| attempt.get_refunded_amount().is_some())
     }
 
-    /// Iterates over the unanswered purchases at the vendor of `genesis` whose order has no paid attempt and no later one.
+    /// Returns whether the customer no longer waits for the open `record`, so that it holds no other order back.
+    pub fn is_abandoned(&self, record: &PurchaseRecord) -> bool {
+        record.is_left || self.is_order_paid(record)
+    }
+
+    /// Iterates over the unanswered purchases at the vendor of `genesis` whose order has no paid attempt.
     fn iter_unpaid_orders(&self, genesis: &Genesis) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> + use<'_> {
-        self.iter_open_at_vendor(genesis).filter(|(_, record)| {
-            record.is_unanswered()
-                && !self.is_replaced(record)
-                && self.iter_attempts(record).all(|(_, other)| other.get_refunded_amount().is_none())
-        })
+        self.iter_open_at_vendor(genesis).filter(|(_, record)| record.is_unanswered() && !self.is_order_paid(record))
     }
 
-    /// Returns the stall of an order that a purchase of `amount` from the vendor of `genesis` would retry at `now_ms`.
-    pub fn find_interrupted_stall(&self, genesis: &Genesis, amount: Amount, now_ms: TimestampMs) -> Option<GroupId> {
-        self.iter_unpaid_orders(genesis).find(|(_, first)| first.may_be_retried_by(amount, now_ms)).map(|(id, _)| id)
+    /// Returns the stall of an order that a purchase of `amount` from the vendor of `genesis` would retry at `now` and `now_ms`.
+    pub fn find_interrupted_stall(
+        &self,
+        genesis: &Genesis,
+        amount: Amount,
+        now: Instant,
+        now_ms: TimestampMs,
+    ) -> Option<GroupId> {
+        let mut orders = self.iter_unpaid_orders(genesis);
+        orders.find(|(_, first)| first.may_be_retried_by(amount, Some(now), now_ms)).map(|(id, _)| id)
     }
 
     /// Returns the tag for the unsigned `record` at the stall of `genesis`, if it retries an order.
     pub fn find_retry_tag(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<PurchaseTag> {
-        if record.order.is_independent {
+        // Only a failover stall tells every other device of the key that its index may lack a chosen id.
+        if record.order.is_independent || record.order.may_be_paid_elsewhere() && genesis.get_failover_origin().is_none() {
             return None;
         }
         let firsts = self.iter_unpaid_orders(genesis).map(|(_, first)| first).filter(|first| record.is_retry_of(first));
@@ -60,13 +86,15 @@ impl CustomerTables {
 
     /// Returns whether the unsigned `record` must wait for the result of `first`, which is unanswered at the same stall.
     pub fn must_await(&self, record: &PurchaseRecord, first: &PurchaseRecord) -> bool {
-        record.is_second_attempt_of(first) && !self.is_replaced(first)
+        let is_related = if first.is_left { record.is_retry_of(first) } else { record.is_second_attempt_of(first) };
+        is_related && !self.is_order_paid(first)
     }
 
-    /// Returns whether the customer still means to pay the unanswered `record` at `group_id`. It does again once a second attempt
+    /// Returns whether the customer still means to pay the unanswered `record` at `group_id`. It does again once its retry
     /// waits at the same stall, which then pays only one of them.
     pub fn is_payment_intended(&self, group_id: GroupId, record: &PurchaseRecord) -> bool {
-        !record.is_left || self.get_purchases(group_id).iter_unsigned().any(|second| self.must_await(second, record))
+        !self.is_abandoned(record)
+            || self.get_purchases(group_id).iter_unsigned().any(|retry| self.must_await(retry, record))
     }
 
     /// Returns the unsigned purchases that must not be signed now that `paid` is paid at `group_id`, withdrawn at `now_ms`.
@@ -81,20 +109,35 @@ impl CustomerTables {
                 && self.must_await(record, paid)
                 && (stall_id == group_id || record.is_retry_of(paid))
         };
-        let withdraw = |(stall_id, record): (GroupId, &PurchaseRecord)| {
-            let is_repetition = (record.order.amount, &record.order.memo) == (paid.order.amount, &paid.order.memo);
-            let reason = if is_repetition { Rejection::AlreadyPaid } else { Rejection::EarlierPurchaseApplied };
-            (stall_id, record.withdraw(reason, now_ms))
-        };
-        self.iter_open_at_vendor(&self.visits[&group_id].code.genesis).filter(is_second_attempt).map(withdraw).collect()
+        let attempts = self.iter_open_at_vendor(&self.visits[&group_id].code.genesis).filter(is_second_attempt);
+        attempts.map(|(stall_id, record)| (stall_id, record.withdraw_after_payment(paid, now_ms))).collect()
     }
 
-    /// Returns the first charged attempt of the order of `record` at `group_id`, if `record` is a further one.
+    /// Returns the new `record` at the stall of `genesis` as withdrawn, if it is the first retry of a purchase that was paid
+    /// after the customer had left it. So the order of that answer and the retry does not matter.
+    pub fn withdraw_late_retry(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<PurchaseRecord> {
+        let (group_id, vendor) = (genesis.compute_group_id(), get_vendor(genesis));
+        let ends_order = |&(stall_id, earlier): &(GroupId, &PurchaseRecord)| {
+            let reason = earlier.get_withdrawal_reason();
+            earlier.order.amount == record.order.amount
+                && (stall_id == group_id || self.is_visit_of_vendor(stall_id, vendor))
+                && (earlier.may_be_paid()
+                    || matches!(reason, Some(Rejection::AlreadyPaid | Rejection::EarlierPurchaseApplied)))
+        };
+        let (_, first) = self.iter_latest_purchases(u64::MAX).take(MAX_SEARCHED_COUNT).find(ends_order)?;
+        (record.is_retry_of(first) && first.get_net_charge() > 0)
+            .then(|| record.withdraw_after_payment(first, record.submitted_ms))
+    }
+
+    /// Returns the first charged attempt of the order of `record` at `group_id`, if `record` is a further one and the order's
+    /// charges exceed its amount.
     pub fn find_original(&self, group_id: GroupId, record: &PurchaseRecord) -> Option<&PurchaseRecord> {
-        let vendor = super::tables::get_vendor(&self.visits.get(&group_id)?.code.genesis);
-        let mut attempts =
-            self.iter_attempts(record).filter(|&(stall_id, _)| self.is_visit_of_vendor(stall_id, vendor));
-        let (stall_id, original) = attempts.find(|(_, attempt)| attempt.is_charged())?;
-        (record.is_charged() && stall_id != group_id).then_some(original)
+        let vendor = get_vendor(&self.visits.get(&group_id)?.code.genesis);
+        let attempts = || self.iter_attempts(record).filter(|&(stall_id, _)| self.is_visit_of_vendor(stall_id, vendor));
+        let (stall_id, original) = attempts().find(|(_, attempt)| attempt.get_net_charge() > 0)?;
+        let is_excessive =
+            attempts().map(|(_, attempt)| attempt.get_net_charge()).sum::<Amount>() > record.order.amount;
+        (is_excessive && record.get_net_charge() > 0 && (stall_id, &original.id) != (group_id, &record.id))
+            .then_some(original)
     }
 }

@@ -17,7 +17,7 @@ use crate::device_store::Row;
 fn list_movable_purchases(context: &Context, group_id: GroupId, code: &StallCode) -> Vec<PurchaseRecord> {
     let (tables, target_id) = (context.store.lock_tables(), code.genesis.compute_group_id());
     let purchases = tables.customer.get_purchases(group_id);
-    let signed = Vec::from_iter(purchases.iter_unanswered().filter(|each| !each.is_left));
+    let signed = Vec::from_iter(purchases.iter_unanswered().filter(|each| !tables.customer.is_abandoned(each)));
     let is_movable = |record: &&PurchaseRecord| {
         !signed.iter().any(|first| record.is_second_attempt_of(first))
             && record.order.is_movable()

@@ -36,8 +36,9 @@ pub(crate) struct RepeatedOrders {
 struct Attempt {
     sale: OrderSale,
     reference: OtherAttempt,
-    /// The least one stands. So staff refund a sale that is late anyway, at a stall that still can, and else the retry.
-    rank: (bool, bool, bool, u64),
+    /// Orders the stalls by age.
+    rank: (bool, u64),
+    can_be_refunded: bool,
 }
 
 fn read_attempt(engine: &Engine, group_id: GroupId, position: Position) -> huddle_engine::Result<Option<Attempt>> {
@@ -45,8 +46,9 @@ fn read_attempt(engine: &Engine, group_id: GroupId, position: Position) -> huddl
     let is_successor = genesis.get_failover_origin().or(genesis.get_replaced_stall()).is_some();
     Ok(engine.find_order_sale(position)?.map(|sale| Attempt {
         sale,
-        reference: OtherAttempt { group_id, position, is_refunded: sale.is_refunded },
-        rank: (sale.is_late, engine.get_phase() != Phase::Dissolved, is_successor, genesis.created_ms),
+        reference: OtherAttempt { group_id, position, is_refunded: sale.refunded_amount > 0 },
+        rank: (is_successor, genesis.created_ms),
+        can_be_refunded: engine.get_phase() != Phase::Dissolved,
     }))
 }
 
@@ -122,11 +124,20 @@ impl RepeatedOrders {
             };
             let attempts = self.iter_positions(vendor, key).filter_map(read);
             let mut attempts = Vec::from_iter(attempts.filter(|attempt| attempt.sale.key == key));
-            attempts.sort_by_key(|attempt| (attempt.sale.is_refunded, attempt.rank));
+            // A retry that staff have accepted is an order of its own.
+            let first_rank = attempts.iter().map(|attempt| attempt.rank).min();
+            attempts.retain(|attempt| !attempt.sale.is_accepted || Some(attempt.rank) == first_rank);
+            // The first one stands. Only the logs decide which, so that every device has staff refund the same sale.
+            attempts.sort_by_key(|attempt| (attempt.sale.refunded_amount, attempt.can_be_refunded, attempt.rank));
+            let net_charge: u64 =
+                attempts.iter().map(|each| each.sale.amount.saturating_sub(each.sale.refunded_amount)).sum();
             let [first, second, ..] = &attempts[..] else { continue };
             for (index, Attempt { sale, reference, .. }) in attempts.iter().enumerate() {
                 let other_attempt = if index == 0 { second.reference } else { first.reference };
-                let repeated = RepeatedSale { other_attempt, is_excess: index > 0 && !sale.is_refunded };
+                let repeated = RepeatedSale {
+                    other_attempt,
+                    is_excess: index > 0 && sale.refunded_amount < sale.amount && net_charge > sale.amount,
+                };
                 sales.entry(reference.group_id).or_default().insert(reference.position, repeated);
             }
         }
