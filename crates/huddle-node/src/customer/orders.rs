@@ -76,7 +76,9 @@ impl CustomerTables {
     /// Returns the tag for the unsigned `record` at the stall of `genesis`, if it retries an order.
     pub fn find_retry_tag(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<PurchaseTag> {
         // Only a failover stall tells every other device of the key that its index may lack a chosen id.
-        if record.order.is_independent || record.order.may_be_paid_elsewhere() && genesis.get_failover_origin().is_none() {
+        if record.order.is_independent
+            || record.order.may_be_paid_elsewhere() && genesis.get_failover_origin().is_none()
+        {
             return None;
         }
         let firsts = self.iter_unpaid_orders(genesis).map(|(_, first)| first).filter(|first| record.is_retry_of(first));
