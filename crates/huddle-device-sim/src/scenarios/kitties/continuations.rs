@@ -214,21 +214,43 @@ fn statement_of_another_kitty_does_not_stand_in_for_the_first_group() {
     assert!(view.is_provisional && view.lacks_earlier_group);
 }
 
+/// Ann and Ben leave, continue and withdraw Ben's pending expense. Returns Cleo's view of Ben after the revival.
+fn leave_before_continuation(member_count: usize) -> (i64, bool) {
+    let mut world = form_kitty(member_count);
+    world.set_partition(&[ANN, BEN], Some(1));
+    world.submit_split(BEN, KITTY, "lunch", 40, &[BEN, CLEO]);
+    [ANN, BEN].into_iter().for_each(|user| world.run_on_group(user, KITTY, Group::leave));
+    world.advance_time(TIMEOUT);
+    let continuation = world.continue_with_ben();
+    let withdrawal = world.read_debts(BEN, continuation).expenses[0].cancel_request.clone().unwrap();
+    world.submit_request(BEN, continuation, "cancel", withdrawal);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[ANN, BEN], None);
+    world.advance_time(TIMEOUT);
+    world.read_net(CLEO, BEN)
+}
+
 /// Bugs 2831 and 2836.
 #[test]
 fn link_and_withdrawal_pass_the_pending_leaves_of_all_who_continue() {
-    for member_count in [4, 5] {
-        let mut world = form_kitty(member_count);
-        world.set_partition(&[ANN, BEN], Some(1));
-        world.submit_split(BEN, KITTY, "lunch", 40, &[BEN, CLEO]);
-        [ANN, BEN].into_iter().for_each(|user| world.run_on_group(user, KITTY, Group::leave));
-        world.advance_time(TIMEOUT);
-        let continuation = world.continue_with_ben();
-        let withdrawal = world.read_debts(BEN, continuation).expenses[0].cancel_request.clone().unwrap();
-        world.submit_request(BEN, continuation, "cancel", withdrawal);
-        world.advance_time(TIMEOUT);
-        world.set_partition(&[ANN, BEN], None);
-        world.advance_time(TIMEOUT);
-        assert_eq!(world.read_net(CLEO, BEN), (0, true), "{member_count} members");
-    }
+    assert_eq!([4, 5].map(leave_before_continuation), [(0, true); 2]);
+}
+
+#[test]
+#[should_panic(expected = "bug 2831")]
+fn link_passes_the_pending_leaves_in_a_kitty_of_three() {
+    assert!(leave_before_continuation(3).1, "bug 2831");
+}
+
+#[test]
+#[should_panic(expected = "bug 2834")]
+fn shared_continuation_supersedes_an_unshared_one_of_a_later_generation() {
+    let mut world = lose_quorum_after_split();
+    world.set_partition(&[BEN], Some(2));
+    let (shared, unshared) = (world.continue_kitty(ANN, KITTY), world.continue_kitty(BEN, KITTY));
+    world.continue_kitty(BEN, unshared);
+    world.set_partition(&[BEN], Some(1));
+    join_group_as(&mut world, BEN, shared).unwrap();
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.continue_kitty(BEN, KITTY), shared, "bug 2834");
 }

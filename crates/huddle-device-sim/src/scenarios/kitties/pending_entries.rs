@@ -9,7 +9,7 @@ use super::{ANN, BEN, CLEO, DEV, EVE, KITTY, form_kitty};
 use crate::actions::membership::join_group_as;
 use crate::scenarios::TIMEOUT;
 use crate::setup::add_user;
-use crate::world::World;
+use crate::world::{UserId, World};
 
 /// Long enough to detect a missing quorum and to exchange the pending entries.
 const EXCHANGE_TIME: Duration = Duration::from_secs(30);
@@ -212,24 +212,41 @@ fn leaver_without_a_vote_passes_the_held_expenses_to_the_voters() {
     world.expect_within_timeout(|world| world.read_net(CLEO, BEN) == (-60, false));
 }
 
-/// Bug 2760. The host has seen none of the expenses.
+/// The host has seen none of Ben's expenses, and `holder` completes its quorum. Returns the host's view of Ben.
+fn dissolve_at_revival(member_count: usize, holder: UserId, delay_ms: u64) -> (i64, bool) {
+    let mut world = form_kitty(member_count);
+    let absent_count = (member_count - 1) / 3;
+    let absent = Vec::from_iter([BEN].into_iter().chain(member_count + 1 - absent_count..member_count));
+    world.set_partition(&[&absent[..], &[holder]].concat(), Some(1));
+    for index in 0..4 {
+        world.submit_split(BEN, KITTY, &format!("meal{index}"), 20, &[ANN, BEN]);
+        world.advance_time(EXCHANGE_TIME);
+    }
+    absent.into_iter().for_each(|user| world.stop_device(world.users[user].device));
+    world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+    world.advance_time(Duration::from_millis(delay_ms));
+    world.set_partition(&[holder], None);
+    world.advance_time(TIMEOUT);
+    world.read_net(ANN, BEN)
+}
+
+/// Bugs 2760 and 2830.
 #[test]
 fn dissolution_at_the_revival_follows_the_expenses_that_another_voter_holds() {
     for holder in [CLEO, DEV, EVE] {
         for delay_ms in (0..2000).step_by(400) {
-            let mut world = form_kitty(5);
-            world.set_partition(&[BEN, holder], Some(1));
-            for index in 0..4 {
-                world.submit_split(BEN, KITTY, &format!("meal{index}"), 20, &[ANN, BEN]);
-                world.advance_time(EXCHANGE_TIME);
-            }
-            world.stop_device(world.users[BEN].device);
-            world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
-            world.advance_time(Duration::from_millis(delay_ms));
-            world.set_partition(&[holder], None);
-            world.advance_time(TIMEOUT);
-            assert_eq!(world.read_net(ANN, BEN), (40, false), "holder {holder}, {delay_ms} ms");
+            assert_eq!(dissolve_at_revival(5, holder, delay_ms), (40, false), "holder {holder}, {delay_ms} ms");
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 2760")]
+fn dissolution_follows_the_expenses_that_another_of_ten_voters_holds() {
+    for holder in CLEO..8 {
+        let (net, is_provisional) = dissolve_at_revival(10, holder, 400);
+        assert!(!is_provisional);
+        assert_eq!(net, 40, "bug 2760");
     }
 }
 
