@@ -96,7 +96,8 @@ async fn create_price_code(
     Json(price): Json<NewPrice>,
 ) -> ApiResult<Json<PriceCodeView>> {
     super::groups::check_host_role(&group).await?;
-    Ok(Json(group.create_order_code(price.amount, price.with_ledger)?))
+    let create_code = move || group.create_order_code(price.amount, price.with_ledger);
+    Ok(Json(tokio::task::spawn_blocking(create_code).await.expect("creating a code does not panic")?))
 }
 
 /// Read a page of the stall's sales and their refunds

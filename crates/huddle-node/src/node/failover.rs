@@ -12,7 +12,7 @@ use super::Node;
 use crate::device_store::{Durability, Row, StallEnd};
 use crate::error::Result;
 use crate::failover::list_staff;
-use crate::group::Group;
+use crate::group::{Group, has_sale_from};
 
 impl Node {
     /// Returns the stall at which the customers of `group` can pay now, for a price code. That is `group`, unless this device
@@ -61,15 +61,21 @@ impl Node {
         let origin = origin.unwrap_or(silent_stall.get_id());
         let _guard = self.device.stall_opening_lock.lock();
         let stalls = self.device.read_known_stalls(identity.get_key());
+        let is_failover = |id| {
+            let genesis = stalls.get_record(id).and_then(|record| record.genesis.as_ref());
+            genesis.and_then(Genesis::get_failover_origin) == Some(origin)
+        };
+        let get_end = |id| self.device.context.store.lock_tables().get_stall_end(id);
+        let has_closed_failover =
+            stalls.list_ids().into_iter().any(|id| is_failover(id) && get_end(id) == Some(StallEnd::Dissolved));
         let (mut candidate, mut may_open) = (None, true);
         for id in stalls.list_ids() {
             let record = stalls.get_record(id).expect("the id is listed");
-            let is_alternative = record.genesis.as_ref().and_then(Genesis::get_failover_origin) == Some(origin)
-                || stalls.iter_predecessors(id).any(|previous| previous == origin);
+            let is_alternative = is_failover(id) || stalls.iter_predecessors(id).any(|previous| previous == origin);
             if !is_alternative && id != origin {
                 continue;
             }
-            let end = self.device.context.store.lock_tables().get_stall_end(id);
+            let end = get_end(id);
             if end == Some(StallEnd::LeftBeforeRejoin) {
                 continue;
             }
@@ -86,7 +92,11 @@ impl Node {
             };
             // A voter whose store was restored never sells there again.
             may_open &= !status.voters.contains(&status.key) || is_alternative && status.store_notice.is_some();
-            if end == Some(StallEnd::Dissolved) || group.read(|engine, _| Ok(engine.has_ended()))? {
+            // Two standbys may each open a stall, and staff who close the one that sells need not know of the other.
+            let is_unusable = |engine: &Engine, _| {
+                Ok(engine.has_ended() || has_closed_failover && is_failover(id) && !has_sale_from(engine, 0)?)
+            };
+            if end == Some(StallEnd::Dissolved) || group.read(is_unusable)? {
                 may_open = false;
             } else if is_alternative && status.voters == [status.key] && status.phase == Phase::Voting {
                 return Ok(Some(group));

@@ -219,3 +219,28 @@ fn standby_that_leaves_after_a_failover_and_joins_again_fails_over() {
     world.expect_phase(STANDBY, origin_id, Phase::Following);
     assert_ne!(world.fail_over(), failover_id);
 }
+
+/// Bug 2720.
+#[test]
+fn unused_failover_stall_serves_no_printed_code_after_the_close_of_another() {
+    for is_unused_stall_closed in [false, true] {
+        let mut world = open_stall_with_two_standbys(Medium::Broadcast);
+        world.set_partition(&[SECOND_STANDBY], Some(1));
+        let (used_id, origin_id) = (world.fail_over(), world.groups[STALL].id);
+        let unused_id =
+            world.run_on_node(SECOND_STANDBY, |node| node.find_serving_stall(&node.get_group(origin_id)?)).get_id();
+        world.set_partition(&[SECOND_STANDBY], None);
+        world.expect_phase(SECOND_STANDBY, used_id, Phase::Following);
+        world.expect_phase(STANDBY, unused_id, Phase::Following);
+        let (closer, other, closed_id) = if is_unused_stall_closed {
+            (SECOND_STANDBY, STANDBY, unused_id)
+        } else {
+            (STANDBY, SECOND_STANDBY, used_id)
+        };
+        world.run_on_node(closer, |node| {
+            node.get_group(closed_id)?.submit("close".parse().unwrap(), Request::Dissolve {})
+        });
+        world.expect_phase(other, closed_id, Phase::Dissolved);
+        assert_eq!(world.buy_with_new_ticket().state == SubmissionState::Applied, is_unused_stall_closed);
+    }
+}
