@@ -1,6 +1,6 @@
 # Bug 2130: a staff invite after a failover never completed
 
-- **Found by** the stall tester, a model.
+- **Found by** the tester of suspected losses, a model.
 - **Symptom.** The new staff device stayed in `joining`.
 - **Cause.** The invite was that of the first stall, whose only voter was lost.
 - **Fix.** The command and the wallet invite to the stall that serves customers, as they do for price codes.

@@ -1,6 +1,6 @@
 # Bug 2131: order numbers started again after a failover
 
-- **Found by** the stall tester, a model.
+- **Found by** the tester of suspected losses, a model, and by the wallet's tester.
 - **Symptom.** Two customers of one printed code held the same number minutes apart.
 - **Cause.** The number was the log position, and a failover stall has a new log.
 - **Fix.** The numbers of a failover stall begin with two letters that its id determines.
