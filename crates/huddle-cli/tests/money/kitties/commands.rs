@@ -31,10 +31,11 @@ async fn continuation_without_a_quorum_is_not_continued_and_is_missed_if_its_sto
     let warning = ben.run_command(&["pay", "Ann", "5"]).await.stderr;
     assert!(warning.contains("your share of their expense still counts"), "{warning}");
 
-    ben.wait_for_status(|status| status.voter_count == 2).await;
+    // `Phone::wait_for_status` reads the first listed group, which may be the old one.
+    wait_until(async || ben.run_line("status").await["voter_count"] == 2).await;
     ann.process.kill().await.unwrap();
     ben.run_line("pay @0 1 --no-wait").await;
-    ben.wait_for_status(|status| status.needed_voter_count > 0).await;
+    wait_until(async || ben.run_line("status").await["needed_voter_count"] == 1).await;
     assert_eq!(ben.run_line("continue").await["group_id"], new_id);
 
     ben.process.kill().await.unwrap();
