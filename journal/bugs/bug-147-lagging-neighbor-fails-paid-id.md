@@ -13,3 +13,4 @@
 - **Limit.** The attestation is weaker than an ordered entry: it can miss an entry that is final at no voter of the attesting quorum.
 
 **Second fix.** A voter now answers only after a barrier of its own, so its length covers every entry that was final anywhere at the query. A query therefore wakes an idle group.
+`voters_attest_their_log_lengths_only_after_ordering_an_event` checks that mechanism. No test has produced the wrong answer itself.

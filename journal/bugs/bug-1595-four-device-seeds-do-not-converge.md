@@ -10,3 +10,7 @@
 | 105008727 | A sole voter stays in `leaving` with `store_replaced`, after a second device of its key has started and stopped. |
 | 105009451 | A purchase that was made just after a till's clock step stays pending. |
 | 105009608 | A restored voter of three stays in `catching_up` with `renewal_needs_all_voters`. |
+
+**Seeds.** 105006168 was an error of the oracle, which missed a dissolution whose record no device held. In 105008727 a second device's `Resume` was ordered after it had stopped,
+which [probes](../quorum-probes.md) prevent; the seed converges, but was also redrawn. 105009608 is open: the group has rightly stopped, and its notice names missing voters. Its sole
+voter cannot install a checkpoint that it signed itself. Accepting a certificate with the own signature should fix that, and was not tried.

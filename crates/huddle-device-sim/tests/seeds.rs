@@ -91,11 +91,17 @@ fn request_that_is_signed_during_the_dissolution_gets_a_result_from_three_of_fou
     assert!(violations.is_empty(), "{violations:?}");
 }
 
-/// A change to the protocol or to the simulation redraws these seeds. `journal/bugs/` has the sequences.
+/// Bug 1595. A change to the protocol or to the simulation redraws these seeds. `journal/bugs/` has the sequences.
+#[test]
+fn devices_converge_after_a_lost_record_a_second_device_or_a_clock_step() {
+    for seed in [105_006_168, 105_008_727, 105_009_451] {
+        assert_eq!(run_seed(seed).violations, Default::default(), "seed {seed}");
+    }
+}
+
+/// A sole voter restores a backup from before every held certificate. A change can redraw the seed.
 #[test]
 #[should_panic(expected = "bug 1595")]
-fn devices_converge_after_lost_stores_and_clock_steps() {
-    let seeds = [105_006_168, 105_008_727, 105_009_451, 105_009_608];
-    let stuck_seeds = Vec::from_iter(seeds.into_iter().filter(|&seed| !run_seed(seed).violations.is_empty()));
-    assert!(stuck_seeds.is_empty(), "bug 1595: the seeds {stuck_seeds:?} do not converge");
+fn sole_voter_that_restores_an_old_backup_says_that_its_group_has_stopped() {
+    assert!(run_seed(105_009_608).violations.is_empty(), "bug 1595: the seed does not converge");
 }

@@ -170,10 +170,14 @@ pub async fn check_host_role(group: &huddle_node::Group) -> ApiResult<()> {
 }
 
 /// Sign a single-use invite, as a host
+///
+/// While a kitty waits for a missing host, any member gets one. It lets a member return on a new device, and admits nobody else.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/invites", tag = "group", params(GroupPath),
     responses((status = OK, body = InviteView)))]
 async fn create_invite(SelectedGroup(group): SelectedGroup) -> ApiResult<Json<InviteView>> {
-    check_host_role(&group).await?;
+    if !group.read(|engine, _| Ok(engine.awaits_host()))? {
+        check_host_role(&group).await?;
+    }
     Ok(Json(InviteView { invite: group.create_invite()?.to_string() }))
 }
 

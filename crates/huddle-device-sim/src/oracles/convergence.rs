@@ -58,7 +58,10 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     };
     // A founder may delete a group whose log is empty.
     let may_lose_ledger = has_store_loss(world, group) || world.history.iter_entries(group).next().is_none();
-    if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved) {
+    // No device shows the entries after a gap, so the phase may be the only sign of the dissolution.
+    if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved)
+        || statuses.iter().any(|(_, status)| status.phase == Phase::Dissolved && status.missing_entry_count > 0)
+    {
         GroupState::Dissolved
     } else if has_store_loss(world, group) && (statuses.iter().any(is_stopped) || exceeds_loss_limit(world, group)) {
         GroupState::Stopped

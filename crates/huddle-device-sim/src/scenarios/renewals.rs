@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use huddle_engine::{Phase, SubmissionState};
-use huddle_node::Node;
+use huddle_node::{Group, Node};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::TIMEOUT;
 use super::rosters::{KITTY, STEP_INTERVAL, create_kitty, create_kitty_with_latency};
 use crate::actions::membership::{create_invite, join_group_as};
 use crate::disk;
+use crate::setup::add_user;
 use crate::world::{DeviceId, User, UserId, World};
 
 impl World {
@@ -166,4 +167,47 @@ fn restored_voter_says_that_too_many_stores_are_lost_if_the_others_can_get_no_le
         world.run_on_node(user, |node| node.join_group(&invite, ""));
     }
     world.expect_within_timeout(|world| world.get_notice_code(0).as_deref() == Some("too_few_intact_voters"));
+}
+
+/// Bug 2410. On unicast the invite is the only source of an address.
+#[test]
+fn member_gives_a_moved_host_an_invite_that_admits_no_newcomer() {
+    let mut world = create_kitty(0, 2);
+    let create_invite = |world: &World| world.query_group(world.users[1].device, KITTY, Group::create_invite);
+    assert!(create_invite(&world).is_none());
+    let (old_device, device) = (world.users[0].device, world.add_device(0));
+    world.stop_device(old_device);
+    assert_eq!(world.try_payment(1, 0, STEP_INTERVAL), None);
+    let invite = create_invite(&world).expect("the group waits for its host");
+
+    disk::copy_key(&world.devices[old_device].directory, &world.devices[device].directory);
+    world.users[0].device = device;
+    world.start_device(device, None);
+    world.run_on_node(0, |node| node.join_group(&invite, "host"));
+    world.expect_within_timeout(|world| world.get_notice_code(1).as_deref() == Some("device_unconfirmed"));
+    world.run_on_node(1, Node::confirm_device);
+    assert!(world.try_payment(0, 1, TIMEOUT).is_some());
+
+    let newcomer = add_user(&mut world, None);
+    world.run_on_node(newcomer, |node| node.join_group(&invite, "newcomer"));
+    world.expect_within_timeout(|world| world.get_kitty_status(newcomer).phase == Phase::Halted);
+}
+
+/// Bug 147. Without a barrier, an idle voter's length can lack an entry that another member has decided.
+#[test]
+fn voters_attest_their_log_lengths_only_after_ordering_an_event() {
+    let mut world = create_kitty(0, 5);
+    world.request_leave(4);
+    world.expect_within_timeout(|world| world.get_kitty_status(4).phase == Phase::Left);
+    world.advance_time(TIMEOUT);
+    let get_last_event = |world: &World| {
+        world
+            .run_on_group(0, KITTY, |group| group.read(|engine, _| Ok(engine.list_recent_events(1))))
+            .pop()
+            .map(|event| format!("{event:?}"))
+    };
+    let last_event = get_last_event(&world);
+    world.run_on_group(4, KITTY, Group::wake);
+    world.advance_time(STEP_INTERVAL);
+    assert_ne!(get_last_event(&world), last_event);
 }

@@ -28,10 +28,12 @@ macro_rules! build_probe_inputs {
 }
 
 impl Engine {
-    /// Signs a single-use invite. Only a host may call it.
+    /// Signs a single-use invite. Only a host may call it, unless [`Self::awaits_host`].
     pub fn create_invite(&mut self, now: Instant) -> Result<Invite> {
-        let code = self.create_stall_code(now)?;
-        let (group, host) = (self.ledger.group(), self.node().get_host_account()?);
+        self.begin_call(now);
+        self.check_can_submit()?;
+        let host = if self.awaits_host() { self.node().get_own_id() } else { self.node().get_host_account()? };
+        let (code, group) = (self.build_code(), self.ledger.group());
         let secret = InviteSecret::issue(group, host, &self.secret_key, KeySeed(self.rng.random()));
         Ok(Invite { secret: Some(secret), ..code })
     }
@@ -41,15 +43,34 @@ impl Engine {
         self.begin_call(now);
         self.check_can_submit()?;
         self.node().get_host_account()?;
+        Ok(self.build_code())
+    }
+
+    /// Returns whether this member of a kitty is no host, and the quorum needs a missing one. That host may have moved to a
+    /// device that knows no address of the group. This member's invite gives it one, and opens no account.
+    pub fn awaits_host(&self) -> bool {
+        let node = self.node();
+        let is_member = node.has_open_account() && !node.is_customer() && node.get_vendor_key().is_none();
+        is_member
+            && !self.ledger.is_host(node.get_own_id())
+            && self.count_needed_voters(self.now) > 0
+            && self
+                .get_attendance(self.now)
+                .list_missing_voters()
+                .iter()
+                .any(|voter| self.ledger.is_host(voter.account))
+    }
+
+    fn build_code(&self) -> Invite {
         // A newer roster may stall before it signs a checkpoint, and a joiner that trusts it could accept none.
         let certified_roster = self.store.get_certified_state().map(|state| &state.certificate.checkpoint.roster);
-        Ok(Invite {
+        Invite {
             genesis: self.ledger.genesis().clone(),
             group_key: self.local.group_key,
             pin: RosterPin::new(certified_roster.unwrap_or(self.ledger.roster())),
             secret: None,
             addresses: Vec::new(),
-        })
+        }
     }
 
     /// Gives notice of sleep. The phase becomes [`Phase::Asleep`] once the group no longer counts on this voter, or
