@@ -51,7 +51,7 @@ pub enum Error {
     #[error("this device can join with a ticket only after its leave as a member has finished; retry later")]
     LeavePending,
     #[error(
-        "this device keeps its vote in the group {group_name:?}, which could stop for good: too few of its other voters have answered, and they may be moving too; retry once they are awake, in range and on their new devices"
+        "nothing is retired, because the group {group_name:?} could stop for good: too few of its other voters have answered, and they may be moving too; retry once they are awake, in range and on their new devices, or leave and delete that group"
     )]
     VotersUnavailable { group_name: String },
     #[error(

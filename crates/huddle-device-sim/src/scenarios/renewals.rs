@@ -10,7 +10,7 @@ use super::TIMEOUT;
 use super::rosters::{KITTY, STEP_INTERVAL, create_kitty, create_kitty_with_latency};
 use crate::actions::membership::{create_invite, join_group_as};
 use crate::disk;
-use crate::setup::add_user;
+use crate::setup::{add_kitty, add_user};
 use crate::world::{DeviceId, User, UserId, World};
 
 impl World {
@@ -210,4 +210,33 @@ fn voters_attest_their_log_lengths_only_after_ordering_an_event() {
     world.run_on_group(4, KITTY, Group::wake);
     world.advance_time(STEP_INTERVAL);
     assert_ne!(get_last_event(&world), last_event);
+}
+
+/// Bug 2891.
+#[test]
+fn refused_retirement_changes_no_group() {
+    let mut world = create_kitty(0, 2);
+    let other_user = add_user(&mut world, None);
+    let other_kitty = add_kitty(&mut world, &[0, other_user]);
+    world.advance_time(STEP_INTERVAL);
+    world.stop_device(world.users[1].device);
+    let result = world.query_node(world.users[0].device, Node::retire_device).unwrap();
+    assert_eq!(result.unwrap_err().get_code(), "voters_unavailable");
+    assert_eq!(
+        [KITTY, other_kitty].map(|group| world.run_on_group(0, group, Group::get_status).phase),
+        [Phase::Voting; 2]
+    );
+}
+
+/// Bug 2892.
+#[test]
+fn retained_sleeper_retires_and_moves_without_a_confirmation() {
+    for voter_count in [2, 4] {
+        let mut world = create_kitty(0, voter_count);
+        world.run_on_group(0, KITTY, Group::sleep);
+        world.advance_time(STEP_INTERVAL);
+        world.run_on_node(0, Node::retire_device);
+        world.move_user(0);
+        assert!(world.try_payment(0, 1, TIMEOUT).is_some(), "{voter_count} voters");
+    }
 }

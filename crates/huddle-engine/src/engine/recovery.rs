@@ -9,6 +9,7 @@ use huddle_types::{Event, EventId, Instant, Nonce, Operation, Position, PublicKe
 
 use super::Engine;
 use crate::freshness::{Barrier, Pause};
+use crate::membership::has_needed_vote;
 use crate::membership::requests::record_restore;
 use crate::outbox::SubmissionIndex;
 use crate::signer::counter::{StoreCheck, find_redone_end_nonce};
@@ -30,12 +31,16 @@ impl Engine {
         self.freshness.has_passed_barrier(self.now, barrier)
     }
 
-    /// Starts checking that the group recovers from [`Self::retire_store`]. That wakes an idle group, and takes at most 5 s.
-    pub fn start_retirement_check(&mut self, now: Instant) {
+    /// Starts checking that the group recovers from [`Self::retire_store`]. That wakes a sleeping voter and an idle group, and takes at most 5 s.
+    pub fn start_retirement_check(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
+        if has_needed_vote(self.node()) {
+            self.wake(now)?;
+        }
         self.membership.start_retirement_check(self.now);
         self.submissions.mark_stale();
         self.update_phase();
+        Ok(())
     }
 
     /// Returns whether that check has passed. Fails with [`VotersUnavailable`](Error::VotersUnavailable) if too few other

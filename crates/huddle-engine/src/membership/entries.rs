@@ -95,7 +95,8 @@ impl Membership {
         let is_rate_limited = node.now < self.resume_retry_at
             && !signals.needs_salted_entry
             && node.own_account.is_some_and(|account| !node.ledger.is_resume_allowed(account));
-        if is_behind || is_rate_limited {
+        // A retired store would not hold the new id.
+        if is_behind || is_rate_limited || node.now < self.retirement_deadline {
             context.push_effect(Effect::OutboxRetry(Some(context.now + gossip.get_period())));
             return false;
         }

@@ -20,6 +20,7 @@ use self::presence_check::PresenceCheck;
 pub(crate) use self::quorum_probe::ProbeInputs;
 use self::quorum_probe::QuorumProbe;
 use self::retirement::RetirementCheck;
+pub(crate) use self::retirement::has_needed_vote;
 use self::roll_call::RollCall;
 use crate::Phase;
 use crate::node_view::NodeView;
@@ -43,6 +44,8 @@ pub(crate) struct Membership {
     departure_probe: QuorumProbe,
     roll_call: RollCall,
     retirement_check: RetirementCheck,
+    /// The end of the last check, before which the store may still be retired.
+    retirement_deadline: Instant,
     /// Whether the client has asked to leave since this node started.
     has_new_leave: bool,
     /// Present while a node that has left fetches later entries, such as refunds.
@@ -70,6 +73,7 @@ impl Default for Membership {
             departure_probe: QuorumProbe::default(),
             roll_call: RollCall::default(),
             retirement_check: RetirementCheck::default(),
+            retirement_deadline: Instant::default(),
             has_new_leave: false,
             refresh_deadline: None,
             is_refreshed: false,

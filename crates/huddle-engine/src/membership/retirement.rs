@@ -15,27 +15,25 @@ pub(super) enum RetirementCheck {
     /// It has failed, or none was started.
     #[default]
     Failed,
-    Running {
-        deadline: Instant,
-    },
+    Running,
     Passed,
 }
 
 /// Returns whether a retirement would give up a voter id that the group counts on.
-fn has_needed_vote(node: NodeView) -> bool {
+pub(crate) fn has_needed_vote(node: NodeView) -> bool {
     node.status.voter.is_some() && node.fault.is_none() && !node.is_only_renewal_voter() && !node.ledger.is_dissolved()
 }
 
 impl Membership {
     pub fn start_retirement_check(&mut self, now: Instant) {
         self.roll_call.end_call();
-        self.retirement_check = RetirementCheck::Running { deadline: now + CALL_TIMEOUT };
+        (self.retirement_check, self.retirement_deadline) = (RetirementCheck::Running, now + CALL_TIMEOUT);
     }
 
     /// Returns whether the last check has passed, or `None` while it runs.
     pub fn get_retirement_result(&self) -> Option<bool> {
         let check = self.retirement_check;
-        (!matches!(check, RetirementCheck::Running { .. })).then_some(check == RetirementCheck::Passed)
+        (check != RetirementCheck::Running).then_some(check == RetirementCheck::Passed)
     }
 
     /// Queues the marker of a running check, if that is due.
@@ -47,13 +45,15 @@ impl Membership {
 
     /// Ends a running check once a quorum or a renewal can replace this voter and all that are not available, or at its timeout.
     pub fn update_retirement_check(&mut self, context: &mut Context, gossip: &Gossip) {
-        let RetirementCheck::Running { deadline } = self.retirement_check else { return };
+        if self.retirement_check != RetirementCheck::Running {
+            return;
+        }
         let (node, roster) = (context.node(), context.ledger.roster());
         let lost_count = roster.voters.len() - self.roll_call.list_available_voters(node, gossip).len();
         let max_lost_count = get_max_lost_count(roster).max(roster.voters.len() - roster.get_quorum());
         self.retirement_check = if !has_needed_vote(node) || lost_count <= max_lost_count {
             RetirementCheck::Passed
-        } else if context.check_timer(deadline) {
+        } else if context.check_timer(self.retirement_deadline) {
             RetirementCheck::Failed
         } else {
             return;

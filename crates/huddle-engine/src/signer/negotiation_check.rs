@@ -166,18 +166,32 @@ impl NegotiationModel {
     fn can_finish(&self, mut network: Network, indices: &[usize]) -> bool {
         network.devices.iter_mut().for_each(|device| device.tips.clone_from(&network.tips));
         (0..MAX_EXCHANGE_COUNT).any(|exchange| {
-            let mut refusal_count = 0;
+            let (mut refusal_count, mut cut_hash) = (0, None);
             for &index in indices {
                 let (message, permission) = self.run_step_with_permission(&mut network, index);
+                cut_hash = message.0.endorsement.map(|(hash, _)| hash);
                 refusal_count += usize::from(permission == Some(Permission::Refused));
                 indices.iter().for_each(|&receiver| _ = network.devices[receiver].receive_message(&message));
             }
             let devices = indices.iter().map(|&index| &network.devices[index]);
             let cuts = Vec::from_iter(devices.clone().map(|device| Some(&device.signer.get_signed_agreement()?.1.cut)));
             cuts.iter().all(|cut| cut.is_some() && *cut == cuts[0])
-                || exchange > 1 && refusal_count == indices.len()
+                || exchange > 1 && refusal_count == indices.len() && self.is_refusal_due(&network, indices, cut_hash)
                 || exchange > 1 && devices.filter(|device| device.can_sign_event()).count() >= self.roster.get_quorum()
         })
+    }
+
+    /// Returns whether the devices with `indices` weigh less than `n + f` for the cut with `cut_hash`.
+    fn is_refusal_due(&self, network: &Network, indices: &[usize], cut_hash: Option<Hash>) -> bool {
+        let get_weight = |&index: &usize| {
+            let ((voter, is_intact), signer) = (self.devices[index], &network.devices[index].signer);
+            match signer.get_claim(&[VoterId(voter.into())]) {
+                _ if !is_intact => usize::from(self.retired_voter == Some(voter)),
+                Claim::Vouched(hash) if Some(hash) != cut_hash => 0,
+                _ => 2,
+            }
+        };
+        indices.iter().map(get_weight).sum::<usize>() < indices.len() + (indices.len() - 1) / 3
     }
 
     /// Lists each choice of one device per voter.

@@ -49,28 +49,28 @@ impl Node {
     /// Gives up this device's votes and halts its groups, because the data directory moves to another device. A group
     /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
     ///
-    /// It blocks for up to 5 s while each group's other voters answer, and fails with `voters_unavailable` in one that might
-    /// not recover without them.
+    /// It blocks for up to 5 s while each group's other voters answer, and wakes a group that retains its vote. If one might
+    /// not recover without them, it fails with `voters_unavailable` and retires nothing.
     /// The device then signs no challenge and no blocks, until its data directory moves back.
     pub fn retire_device(&self) -> Result<()> {
         let groups = self.list_groups();
-        let start_check = |engine: &mut Engine, now| Ok(()).inspect(|()| engine.start_retirement_check(now));
-        let start_results = Vec::from_iter(groups.iter().map(|group| group.update(start_check)));
+        let start_results = Vec::from_iter(groups.iter().map(|group| group.update(Engine::start_retirement_check)));
         let await_check = |(group, start_result): (&Group, Result<()>)| {
             start_result?;
             group.block_on(group.wait_until(|engine| Ok(engine.has_passed_retirement_check()?.then_some(()))))
         };
         let results = Vec::from_iter(groups.iter().zip(start_results).map(await_check));
-        // A device that every group has refused stays as it was.
-        if results.is_empty() || results.iter().any(Result::is_ok) {
-            let key = self.get_public_key();
-            let can_move = |engine: &Engine, now| Ok(engine.has_ended() || engine.get_status(now).voters != [key]);
-            let is_moved =
-                |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
-            let moved_ids =
-                Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
-            self.device.context.store.record_retirement(moved_ids)?;
+        let is_refusal =
+            |result: &Result<()>| result.as_ref().is_err_and(|error| error.get_code() == "voters_unavailable");
+        if results.iter().any(is_refusal) {
+            return results.into_iter().filter(is_refusal).collect();
         }
+        let key = self.get_public_key();
+        let can_move = |engine: &Engine, now| Ok(engine.has_ended() || engine.get_status(now).voters != [key]);
+        let is_moved =
+            |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
+        let moved_ids = Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
+        self.device.context.store.record_retirement(moved_ids)?;
         let retire_group =
             |(group, result): (&Group, Result<()>)| result.and_then(|()| group.update(Engine::retire_store));
         groups.iter().zip(results).map(retire_group).fold(Ok(()), Result::and)
