@@ -36,9 +36,15 @@ It therefore needs a closing statement or `--lost-stall`. A stranger can cost th
 Remembering the registered stalls stops the reported double payment, but not its reverse, in which a final batch pays a founder as a member and `--stalls` comes later. So an overpayment also counts
 against the lines to which its value can move. The same step covers a reissue after a final batch, and two replacements whose files arrive in either order.
 
-A founder can spend takings that top-ups paid. The first fix kept paying them nightly, and deducted the founder's overpayment from the members that had received money. That was wrong (2810, 2811): a state
-does not show who paid whom or why the takings fell, so a bystander bore it. It also rested on a wrong guess, that the three-day load expects such nightly payments; its stalls all have a vendor identity.
-Now a batch pays only the takings that cannot be spent, which needs no attribution. What release 0.5.0 has already paid and the founder then spends is reported as overpaid.
+A founder can spend takings that top-ups paid, also after a batch has paid them.
+
+| Attempt | Result |
+| --- | --- |
+| Deduct the founder's overpayment from the members that have received anything | Wrong (2810, 2811): a state does not show who paid whom or why the takings fell, so a bystander bore it. |
+| Pay only the locked ticket value until the close | Exact, but it changes honest stalls' nightly payments. The three-day load found one of 77.41 instead of 81.66, in one of two runs. I had misread that load as having no such stall. |
+| **Record the founder's spent total and each member's received total, and deduct only what their growth proves** | Chosen. If members have also paid each other since that batch, or release 0.5.0 wrote it, the rest is only reported as overpaid. |
+
+Where ticket holders vote, spending the takings is the group's purpose, so there the payment waits for the close.
 
 A copy of each ticket's draws in each batch would keep a vendor's sales after its only statement is destroyed. That was estimated at 17 MB per batch for 500,000 pairs of stall and ticket, and not built.
 

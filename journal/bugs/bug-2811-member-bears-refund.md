@@ -4,5 +4,5 @@
 - **Symptom.** After a refund of 8.00, a helper who was owed 10.00 got 2.00.
 - **Cause.** The same deduction took any overpayment for spent takings.
 - **Fix.** As for 2810.
-- **Test.** `takings_that_the_founder_can_spend_are_paid_once_the_stall_is_closed`.
+- **Test.** `only_the_recipient_bears_takings_that_the_founder_spends_after_a_batch`.
 - **Cost.** See 2644.

@@ -1,7 +1,7 @@
 //! Turns a settlement into the lines of a batch, and sets the earlier payments against them.
 //!
 //! Invariant: value that was paid in one line is not paid in another. It moves between lines when the operator registers a
-//! stall or reissues a ticket. Takings that a founder can still pay to others are not paid yet.
+//! stall or reissues a ticket. Where ticket holders vote, the takings wait for the close.
 
 use std::collections::BTreeMap;
 
@@ -40,12 +40,10 @@ impl Settlement {
     }
 }
 
-/// Returns the part of `takings` that the founder of `group` can no longer spend.
+/// Returns `takings`, or 0 while the founder of `group` can spend all of them.
 fn compute_payable_takings(group: &GroupSettlement, takings: i128, terms: &Terms) -> i128 {
-    if group.is_closed || terms.lost_groups.contains(&group.group) {
+    if group.restricts_ticket_value || group.is_closed || terms.lost_groups.contains(&group.group) {
         takings
-    } else if group.restricts_ticket_value {
-        takings.min(group.drawn)
     } else {
         0
     }

@@ -111,7 +111,7 @@ pub struct AccountSettlement {
     /// An upper bound on the part of `owed_by_issuer` that other accounts paid to it.
     #[serde(skip)]
     pub received: i128,
-    /// An upper bound on what it paid to other accounts.
+    /// What it paid to other accounts. For account 0 that excludes the refunds which the accounts still list.
     #[serde(skip)]
     pub spent: Amount,
     /// The part that the issuer refuses as possibly drawn twice. [`GroupSettlement::payments`] cover the rest.
@@ -150,6 +150,12 @@ impl GroupSettlement {
             Clearing::from_statement(statement, Some(genesis.issuer).filter(|&key| terms.issuer != Some(key)));
         let assigned: i128 =
             clearing.accounts.iter().map(|each| i128::from(each.owed_by_issuer) + each.cash_held).sum();
+        let sum_refunds = |account: &&Account| {
+            let listed = account.refunds.values().copied().fold(0, Amount::saturating_add);
+            listed.max(Amount::try_from(account.get_returned_total()).unwrap_or(0))
+        };
+        let members = certified.iter().filter(|account| account.id < huddle_ledger::FIRST_SALE_ACCOUNT);
+        let refunded_total = members.map(sum_refunds).fold(0, Amount::saturating_add);
         let accounts: Vec<_> = (certified.iter().zip(clearing.accounts))
             .map(|(account, cleared)| AccountSettlement {
                 account: account.id,
@@ -160,7 +166,7 @@ impl GroupSettlement {
                 owed_by_issuer: cleared.owed_by_issuer,
                 deposited: account.get_deposited_total(),
                 received: 0,
-                spent: account.spent_total,
+                spent: account.spent_total.saturating_sub(if account.id == AccountId(0) { refunded_total } else { 0 }),
                 disputed: 0,
                 charged_back: 0,
                 uncertified_change: changes.get(&account.id).copied().unwrap_or(0),

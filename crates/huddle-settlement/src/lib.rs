@@ -19,6 +19,7 @@ mod payouts;
 mod remainder;
 mod replacements;
 mod selection;
+mod spent_takings;
 mod top_ups;
 mod vendors;
 mod withholding;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claims::{list_claims, offset_overpayments};
 use crate::continuity::{check_evidence, is_evidence_recorded, record_evidence};
+use crate::spent_takings::{list_transfer_totals, offset_spent_takings};
 use crate::{Settlement, Terms};
 
 const PARTS_PER_MILLION: u32 = 1_000_000;
@@ -130,12 +131,15 @@ pub struct PayoutBatch {
     pub receipt_sales: BTreeSet<(GroupId, SaleId)>,
     /// By payee.
     pub lines: Vec<PayoutLine>,
-    /// See [`Terms::registered_groups`]. The id of a batch of release 0.5 covers neither this field nor the next.
+    /// See [`Terms::registered_groups`]. The id of a batch of release 0.5 covers none of the fields from here on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub registered_groups: BTreeSet<GroupId>,
     /// The stalls that a receipt contradicted.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub contradicted_groups: BTreeSet<GroupId>,
+    /// For each open registered stall, what its founder had spent and what each other key had received.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub transfer_totals: BTreeMap<GroupId, BTreeMap<PublicKey, i128>>,
 }
 
 impl PayoutBatch {
@@ -283,6 +287,7 @@ impl PayoutJournal {
             lines.push(PayoutLine { payee, name, owed, commission, paid_before });
         }
         offset_overpayments(&mut lines, terms);
+        offset_spent_takings(&mut lines, &self.batches, settlement, terms);
         lines.retain(|line| {
             (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });
@@ -297,6 +302,7 @@ impl PayoutJournal {
             lines,
             registered_groups: BTreeSet::new(),
             contradicted_groups: BTreeSet::new(),
+            transfer_totals: list_transfer_totals(settlement, terms),
         };
         record_evidence(&mut batch, &settlement.evidence, terms);
         Ok(last.is_none_or(|last| has_new_rate || !batch.is_covered_by(last)).then_some(batch))

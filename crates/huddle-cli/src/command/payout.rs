@@ -147,7 +147,7 @@ impl PayoutCommand {
         let build_view = |line| LineView { line, pay: line.compute_payment(), overpaid: line.compute_overpayment() };
         let deferrals = report.settlement.list_deferred_groups(&report.terms).into_iter().map(|group| {
             format!(
-                "DEFERRED \"{}\" ({}): the takings that its founder can still spend are paid once it is closed",
+                "DEFERRED \"{}\" ({}): its founder can spend its takings, so they are paid once it is closed",
                 group.name, group.group
             )
         });
@@ -157,10 +157,29 @@ impl PayoutCommand {
             is_new,
             path: get_batch_path(directory, number, "csv").display().to_string(),
             lines: batch.lines.iter().map(build_view).collect(),
-            notices: report.list_notices().into_iter().chain(deferrals).collect(),
+            notices: report.list_notices().into_iter().chain(deferrals).chain(describe_offsets(&journal)).collect(),
         };
         context.output.print_value(&view, view.describe())
     }
+}
+
+/// Returns a notice for each member of the last batch whose balance was paid to a stall's founder, who then spent it.
+fn describe_offsets(journal: &PayoutJournal) -> Vec<String> {
+    let Some((batch, earlier_batches)) = journal.batches().split_last() else { return Vec::new() };
+    let mut offsets = BTreeMap::new();
+    for line in batch.lines.iter().filter(|line| line.payee.kind == PayeeKind::Member) {
+        offsets.insert((line.payee.key, &line.payee.currency), (&line.name, line.paid_before));
+    }
+    for line in earlier_batches.iter().flat_map(|batch| &batch.lines) {
+        offsets
+            .entry((line.payee.key, &line.payee.currency))
+            .and_modify(|(_, amount)| *amount -= line.compute_payment());
+    }
+    let notices = offsets.into_iter().filter(|(_, (_, amount))| *amount > 0).map(|((key, currency), (name, amount))| {
+        let amount = currency.format_money(amount);
+        format!("NOT PAID \"{name}\" ({key}): {amount} came from takings that a stall's founder was already paid, and now owes it")
+    });
+    notices.collect()
 }
 
 /// Returns the path at which the CSV file of batch `number` waits for its JSON file.

@@ -55,7 +55,7 @@ async fn takings_of_a_group_whose_ticket_holders_vote_are_paid_once_it_is_closed
 
 /// Bugs 2644, 2810 and 2811.
 #[tokio::test]
-async fn takings_that_the_founder_can_spend_are_paid_once_the_stall_is_closed() {
+async fn only_the_recipient_bears_takings_that_the_founder_spends_after_a_batch() {
     let event = Event::create().await;
     event.close_listed_stall();
     let mut stall = take_top_up(&event);
@@ -63,16 +63,15 @@ async fn takings_that_the_founder_can_spend_are_paid_once_the_stall_is_closed() 
     stall.submit_operation(AccountId(1), Operation::new_transfer(bystander, 500)).unwrap();
     let (position, _) = stall.sell(&event.get_source(1), 0..3000);
     event.save_answer("bar", &mut stall, FOUNDER);
-    let text = event.run_payout("--stalls stalls.csv").await.expect_text(0);
-    let nightly_payment = event.sum_payments(get_key(FOUNDER));
+    event.run_payout("--stalls stalls.csv").await.expect_text(0);
     stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 1000)).unwrap();
     let refund = huddle_types::SaleRefund { position, amount: 800, memo: Default::default() };
     stall.submit_operation(FOUNDER, Operation::SaleRefund(refund)).unwrap();
     event.close_stall("bar", &mut stall);
     let final_text = event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
-    assert_eq!([FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id))), [3000, 500, 1000]);
-    assert!(nightly_payment == 3000 && text.contains("DEFERRED"), "{text}");
-    assert!(final_text.contains("OVERPAID stall") && final_text.contains(" by 3.00 EUR"), "{final_text}");
+    assert_eq!([FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id))), [4500, 500, 0]);
+    assert!(final_text.contains(&format!("({}): 10.00 EUR", get_key(recipient))), "{final_text}");
+    assert!(final_text.contains("OVERPAID stall") && final_text.contains(" by 8.00 EUR"), "{final_text}");
 }
 
 /// Bug 2650.
