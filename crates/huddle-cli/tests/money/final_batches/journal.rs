@@ -196,3 +196,20 @@ async fn run_without_a_new_batch_names_a_refused_file() {
     let text = event.run_payout("").await.expect_text(0);
     assert!(text.contains("Nothing new to pay") && text.contains("REFUSED"), "{text}");
 }
+
+/// The totals are the same if the founder pays the bystander, and the customer pays the recipient.
+#[tokio::test]
+#[should_panic(expected = "bug 2741")]
+async fn spent_takings_are_paid_once_although_members_have_paid_each_other() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = take_top_up(&event);
+    event.save_answer("bar", &mut stall, FOUNDER);
+    event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    let [bystander, recipient] = [(); 2].map(|()| stall.join_by_invite());
+    stall.submit_operation(AccountId(1), Operation::new_transfer(bystander, 500)).unwrap();
+    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 500)).unwrap();
+    event.close_stall("bar", &mut stall);
+    assert!(event.run_final_payout("--stalls stalls.csv").await.expect_text(0).contains("OVERPAID stall"));
+    assert_eq!(event.sum_rows(|_| true), 12_000, "bug 2741: the spent takings are paid twice");
+}
