@@ -66,6 +66,7 @@ impl World {
             huddle_node::Error::GroupUnavailable { reason, .. } => {
                 reason.starts_with("storage I/O failed") || reason.starts_with("the disk is full")
             }
+            huddle_node::Error::Engine(huddle_engine::Error::NotSynced) => true,
             error => ["storage_failed", "file_access_failed"].contains(&error.get_code()),
         };
         is_storage_error && self.has_failing_disk(device)

@@ -103,7 +103,10 @@ fn commit_known_stall(context: &Context, genesis: &Genesis) -> Result<(), Error>
     if KnownStalls::read(&context.store, record.vendor).get_record(group_id).is_some() {
         return Ok(());
     }
-    context.store.commit_new_rows([Row::Stall(group_id, Box::new(record))], Durability::Synced)
+    let tracking_row = record.is_till.then_some(Row::TrackedStall(group_id));
+    context
+        .store
+        .commit_new_rows([Row::Stall(group_id, Box::new(record))].into_iter().chain(tracking_row), Durability::Synced)
 }
 
 fn open_engine(context: &Context, group_id: GroupId) -> Result<Engine, OpenError> {
