@@ -219,3 +219,14 @@ fn refund_that_a_copy_has_fetched_is_credited_after_the_merge() {
         );
     }
 }
+
+#[test]
+fn standby_fails_over_after_a_failed_sync_has_left_the_row_of_a_stall_that_never_opened() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 2);
+    let origin_id = world.groups[STALL].id;
+    world.stop_device(world.users[TILL].device);
+    world.set_disk_fault(world.users[STANDBY].device, Some(DiskFault::FailedSyncs(FileScope::DeviceStore)));
+    assert!(world.try_on_node(STANDBY, |node| node.find_serving_stall(&node.get_group(origin_id)?)).is_err());
+    world.restart_with_repaired_disk(STANDBY);
+    assert_eq!(world.buy_with_new_ticket().state, SubmissionState::Applied);
+}
