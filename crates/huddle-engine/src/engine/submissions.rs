@@ -339,7 +339,9 @@ impl Engine {
             self.assign_nonces()?;
             let has_new_entry = self.outbox.get_assignment_count() > assignment_count;
             self.edit_outbox(|editor| editor.void_withdrawn_requests(has_new_entry));
-            self.queue_departure();
+            if !self.must_sign_lost_entries_before_leave() {
+                self.queue_departure();
+            }
         }
         if archived_account.is_none() && self.is_account_closed() && self.node().is_unfenced_backup() {
             self.queue_barrier();
@@ -443,6 +445,15 @@ impl Engine {
             let head = self.node().get_chain_head();
             self.pending_pool.lost_entries.assign_nonces(&mut self.outbox, head);
         }
+    }
+
+    /// A closed account cannot sign them. The `Leave` does not wait for a history that no voter holds.
+    fn must_sign_lost_entries_before_leave(&self) -> bool {
+        self.local.is_leaving
+            && self.pending_pool.lost_entries.has_unsigned_entries(&self.outbox)
+            && self.node().has_open_account()
+            && !self.planner().has_pending_leave()
+            && !self.replication.are_gaps_lost(&self.build_replication_context())
     }
 
     fn assign_nonces(&mut self) -> StoreResult<()> {

@@ -68,6 +68,13 @@ impl LostEntries {
         self.entries.is_empty()
     }
 
+    pub fn has_unsigned_entries(&self, outbox: &Outbox) -> bool {
+        !self.is_empty() && {
+            let known_tags = outbox.list_tags();
+            self.entries.keys().any(|&tag| !known_tags.contains(&EntryTag(tag)))
+        }
+    }
+
     /// Gives a nonce to each entry whose tag `outbox` lacks. The account's history below `head` must be complete.
     pub fn assign_nonces(&self, outbox: &mut Outbox, head: ChainHead) {
         let known_tags = outbox.list_tags();

@@ -191,6 +191,36 @@ fn restored_author_signs_its_exchanged_expenses_again_and_a_repeated_id_adds_non
     }
 }
 
+/// Ann restores a backup without her three exchanged expenses, and leaves after `delay`. Returns Cleo's view of Ben.
+fn leave_after_restore(member_count: usize, delay: Duration) -> (i64, bool) {
+    let mut world = form_kitty(member_count);
+    world.save_backup(ANN);
+    world.submit_split(ANN, KITTY, "first", 2, &[ANN, CLEO]);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[ANN, BEN], Some(1));
+    exchange_three_expenses(&mut world);
+    world.restore_backup(ANN);
+    world.advance_time(delay);
+    world.run_on_group(ANN, KITTY, Group::leave);
+    world.advance_time(delay);
+    world.set_partition(&[ANN, BEN], None);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.run_on_group(ANN, KITTY, Group::get_status).phase, Phase::Left);
+    world.read_net(CLEO, BEN)
+}
+
+/// Bug 2890.
+#[test]
+fn restored_author_signs_its_exchanged_expenses_again_before_it_leaves() {
+    assert_eq!([3, 4, 7].map(|member_count| leave_after_restore(member_count, EXCHANGE_TIME)), [(-60, false); 3]);
+}
+
+#[test]
+#[should_panic(expected = "bug 2890")]
+fn restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds() {
+    assert_eq!(leave_after_restore(7, Duration::ZERO), (-60, false), "bug 2890");
+}
+
 /// Bug 2601.
 #[test]
 fn leaver_without_a_vote_passes_the_held_expenses_to_the_voters() {
