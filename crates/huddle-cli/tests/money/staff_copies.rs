@@ -102,5 +102,5 @@ async fn stall_that_continues_on_a_retired_device_is_reported_until_it_is_collec
     assert!(summary["problems"][0].as_str().unwrap().contains("does not sign the challenge"), "{summary}");
     festival.till.run_line("confirm-device").await;
     let summary = festival.operator.run_collector(&festival.network, "").await.expect_json(0);
-    assert_eq!((&summary["seen_count"], &summary["stalls"][0]["takings"]), (&1.into(), &3000.into()), "{summary}");
+    assert_eq!((&summary["seen_count"], &summary["stalls"][0]["takings"]), (&1.into(), &"30.00".into()), "{summary}");
 }
