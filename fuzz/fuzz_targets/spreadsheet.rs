@@ -17,6 +17,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
 
 fn check_input(input: &[u8]) {
     let result = reader::Sheet::parse(input, "amount", &Currency::default().list_units()).and_then(|sheet| {
+        assert!(sheet.header.cells.contains(&sheet.required_column));
         assert!(sheet.rows.iter().all(|row| row.cells.len() == sheet.header.cells.len()));
         sheet.check_encoding(|_, cell| reader::is_unambiguous_text(cell, "€"))?;
         sheet.parse_column("amount", |cell| Currency::default().parse_amount(cell))

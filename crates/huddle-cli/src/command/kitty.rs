@@ -1,7 +1,7 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{ExpenseView, Guest, Participant, PaymentRequestView, Request};
+use huddle_engine::{Guest, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
 use super::debts::{warn_if_pending_earlier, warn_of_paid_shares};
@@ -101,7 +101,7 @@ impl SplitCommand {
     }
 }
 
-/// Record that you gave cash to a member, which lowers what you owe; the default memo is "Cash repayment"
+/// Record that you gave cash to a member, which lowers what you owe; a memo that starts with "Cash repayment" labels it so
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle repay Ann 20")]
 pub struct RepayCommand {
@@ -120,9 +120,7 @@ impl RepayCommand {
         let (account, total) = (group.resolve_member(&self.recipient).await?, group.parse_amount(&self.amount)?);
         warn_if_pending_earlier(&group, total).await?;
         let participants = vec![Participant { account, weight: 1 }];
-        let reference = Some(self.options.memo).filter(|memo| !memo.is_empty());
-        let reference = reference.unwrap_or_else(|| ExpenseView::REPAYMENT_MEMO.to_owned());
-        let request = Request::Split { total, participants, reference };
+        let request = Request::Split { total, participants, reference: self.options.memo };
         let description = format!("cash repayment of {} to {}", group.currency.format_money(total), self.recipient);
         self.options.submit.submit_request(&group, &request, &description).await
     }

@@ -315,6 +315,31 @@ fn third_attempt_awaits_the_first_at_their_stall() {
     assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "third"), "already_paid");
 }
 
+/// Bug 2915.
+#[test]
+fn third_attempt_is_withdrawn_if_the_answer_to_the_first_precedes_it() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.interrupt_retry();
+    let failover_id = shop.get_purchase("retry").group_id;
+    shop.world.run_on_node(shop.customer, |node| node.get_group(failover_id)?.leave());
+    shop.world.set_partition(&[TILL], None);
+    shop.world.run_on_node(shop.customer, |node| node.get_group(shop.world.groups[STALL].id)?.wake());
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "first"), "applied");
+    assert_eq!(shop.buy_with_printed_code("third", PRICE), "already_paid");
+}
+
+/// Bug 2910.
+#[test]
+fn retry_of_any_age_awaits_the_unanswered_purchase_at_its_stall() {
+    let mut shop = Shop::open_with_stored_purchase();
+    shop.world.set_partition(&[STANDBY], Some(2));
+    shop.advance_seconds(700);
+    shop.leave_stall();
+    shop.start_purchase(&shop.get_printed_code(), "retry", PRICE, NEW_ID).unwrap();
+    shop.world.set_partition(&[TILL], None);
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "retry"), "already_paid");
+}
+
 /// Bug 2856.
 #[test]
 fn signed_retry_is_withheld_once_the_first_attempt_is_paid() {

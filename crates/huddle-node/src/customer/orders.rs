@@ -88,8 +88,8 @@ impl CustomerTables {
 
     /// Returns whether the unsigned `record` must wait for the result of `first`, which is unanswered at the same stall.
     pub fn must_await(&self, record: &PurchaseRecord, first: &PurchaseRecord) -> bool {
-        let is_related = if first.is_left { record.is_retry_of(first) } else { record.is_second_attempt_of(first) };
-        is_related && !self.is_order_paid(first)
+        let has_other_amount = first.is_left && first.order.amount != record.order.amount;
+        record.is_second_attempt_of(first) && !has_other_amount && !self.is_order_paid(first)
     }
 
     /// Returns whether the customer still means to pay the unanswered `record` at `group_id`. It does again once its retry
@@ -127,8 +127,8 @@ impl CustomerTables {
                     || matches!(reason, Some(Rejection::AlreadyPaid | Rejection::EarlierPurchaseApplied)))
         };
         let (_, first) = self.iter_latest_purchases(u64::MAX).take(MAX_SEARCHED_COUNT).find(ends_order)?;
-        (record.is_retry_of(first) && first.get_net_charge() > 0)
-            .then(|| record.withdraw_after_payment(first, record.submitted_ms))
+        let (_, paid) = self.iter_attempts(first).find(|(_, attempt)| attempt.get_net_charge() > 0)?;
+        record.is_retry_of(first).then(|| record.withdraw_after_payment(paid, record.submitted_ms))
     }
 
     /// Returns the first charged attempt of the order of `record` at `group_id`, if `record` is a further one and the order's

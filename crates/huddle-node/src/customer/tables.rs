@@ -168,7 +168,12 @@ impl CustomerTables {
     /// Iterates over the signed attempts of the order of `record`, oldest first. If `record` is signed, it is one of them.
     pub fn iter_attempts(&self, record: &PurchaseRecord) -> impl Iterator<Item = (GroupId, &PurchaseRecord)> + use<'_> {
         let keys = record.get_request().and_then(|request| self.attempts.get(&request.terms.get_order_key()));
-        keys.into_iter().flatten().map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]))
+        let attempts =
+            keys.into_iter().flatten().map(|(_, group_id, id)| (*group_id, &self.stalls[group_id].by_id[id]));
+        // One id and amount give the same key at every vendor.
+        let own_id = attempts.clone().find(|(_, each)| each.get_request() == record.get_request()).map(|(id, _)| id);
+        let vendor = own_id.and_then(|id| get_vendor(&self.visits.get(&id)?.code.genesis));
+        attempts.filter(move |&(id, _)| Some(id) == own_id || self.is_visit_of_vendor(id, vendor))
     }
 
     /// Iterates over the stalls at which a purchase or a top-up has no result.

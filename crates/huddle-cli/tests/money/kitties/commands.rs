@@ -76,7 +76,7 @@ async fn history_and_cancellations_state_what_happened() {
     let network = Network::start().await;
     let [ann, ben, _cy] = form_kitty(&network, ["Ann", "Ben", "Cy"]).await;
     ann.run_line("split 30 Ann Ben --guest Gus --memo Taxi").await;
-    ann.run_line("repay Ben 4").await;
+    ann.run_json(&["repay", "Ben", "4", "--memo", "Cash repayment"]).await;
     let entries = ann.run_line("history --limit 2").await["entries"].take();
     assert_eq!((&entries[0]["counterparty"]["name"], &entries[1]["amount"]), (&json!("Ben"), &json!(2000)));
 
@@ -124,4 +124,13 @@ async fn visited_stall_never_displaces_a_kitty_and_its_purchases_are_found() {
     ann.run_line("dissolve").await;
     wait_until(async || ann.run_line(format!("status --group {kitty_id}")).await["phase"] == "dissolved").await;
     assert_eq!(get_group_id(&ann).await, kitty_id);
+}
+
+/// Bug 2920: release 0.5.0 sent `repay` as this split, and its id must stay the same request.
+#[tokio::test]
+async fn repayment_without_a_memo_is_the_request_of_release_0_5() {
+    let network = Network::start().await;
+    let [ann, _ben] = network.form_group(["Ann", "Ben"]).await;
+    let position = ann.run_line("split 4 Ben --id cash").await["position"].take();
+    assert_eq!(ann.run_line("repay Ben 4 --id cash").await["position"], position);
 }
