@@ -4,6 +4,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Ordering and the DAG
 
+- [Probing the quorum before a roster change](quorum-probes.md)
 - [The baseline](baseline.md)
 - [Early release of a block's slots](early-release.md)
 - [A block time that can step back](block-time.md)
@@ -50,6 +51,10 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Customers and stalls
 
+- [An order that the loss of a till interrupts](interrupted-orders.md)
+- [Blocks, known stalls and their ends in the device store](device-facts.md)
+- [When staff may delete a stall](saved-statements.md)
+- [Refusing a blocked ticket without a block in the ledger](withheld-draws.md)
 - [Customers without a ledger](light-customers.md)
 - [The exchange between customers and tills](customer-exchange.md)
 - [A customer's device](customer-device.md)
@@ -64,6 +69,9 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Payments and settlement
 
+- [Settlement by obligation](settlement-by-obligation.md)
+- [Links between the groups of a kitty](links-between-groups.md)
+- [Pending requests without a quorum](pending-requests.md)
 - [Expenses, sleeping phones and continuations](kitties.md)
 - [What the snapshot and the log hold](ledger-state.md)
 - [Entries state their intent](entry-intent.md)
@@ -94,6 +102,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Interfaces
 
+- [What an output may replace](saved-files.md)
 - [The local API and the speed of its operations](local-api.md)
 - [Mobile bindings](mobile-bindings.md)
 - [Reading QR codes](qr-decoder.md)
@@ -102,6 +111,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Testing
 
+- [Checks of the fixes to version 5](review-of-fixes-to-version-5.md)
 - [One driver for processes and simulation](simulator.md)
 - [Simulating whole devices](device-simulation.md)
 - [The random campaign](campaign.md)
