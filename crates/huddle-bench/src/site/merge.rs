@@ -232,13 +232,15 @@ impl SiteReport {
         writeln!(
             formatter,
             "maxima over shards: nodes_per_core={:.1} cpu_cores_per_node={:.4} harness_cpu_cores={:.2} rss_bytes={} \
-             timer_lateness_p99_ms={:.1} emulator_lateness_p99_ms={:.1} sync_p99_ms={:.1} cpu_wait_ratio={:.2}",
+             timer_lateness_p99_ms={:.1} emulator_lateness_p99_ms={:.1} emulator_read_delay_p99_ms={:.1} \
+             sync_p99_ms={:.1} cpu_wait_ratio={:.2}",
             find_max(|shard| shard.device_count as f64 / shard.core_count as f64),
             find_max(|shard| shard.resources.cpu_cores_mean.unwrap_or(0.0)),
             find_max(|shard| shard.harness_cpu_cores),
             find_max(|shard| shard.resources.rss_bytes_max.unwrap_or(0) as f64),
             find_max(|shard| shard.timer_lateness_p99_ms),
             find_max(|shard| shard.emulator_lateness_p99_ms),
+            find_max(|shard| shard.emulator_read_delay_p99_ms),
             find_max(|shard| shard.sync_p99_ms),
             find_max(|shard| shard.cpu_wait_ratio),
         )?;

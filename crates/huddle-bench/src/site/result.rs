@@ -54,6 +54,8 @@ pub(super) struct ShardSummary {
     /// How late the shard's timers fired, which delays submissions and observations alike.
     pub timer_lateness_p99_ms: f64,
     pub emulator_lateness_p99_ms: f64,
+    /// How long frames waited for its emulators to read them.
+    pub emulator_read_delay_p99_ms: f64,
     /// How long the shard's journal took to sync, on the disk that the nodes use.
     pub sync_p99_ms: f64,
     /// The CPU time of the shard's own process under load, emulators included, in cores.
