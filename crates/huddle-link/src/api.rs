@@ -1,6 +1,8 @@
 //! The inputs and outputs of a [`Link`](crate::Link).
 
-use huddle_types::{GroupKey, Medium, PeerId, PublicKey};
+use std::time::Duration;
+
+use huddle_types::{GroupKey, Instant, Medium, PeerId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::blob::Symbol;
@@ -105,6 +107,17 @@ impl From<Priority> for TrafficClass {
             Priority::Urgent => Self::Sync,
         }
     }
+}
+
+/// What the neighbors have confirmed of this node's turns. Each time is when a turn's event was published.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TurnAcknowledgements {
+    /// The last event that a verified event cites. Unlike other acknowledgements, a citation cannot be forged.
+    pub last_cited_at: Instant,
+    /// The first event after the last acknowledged one.
+    pub first_unacknowledged_at: Option<Instant>,
+    /// How long an acknowledgement takes at most if its turn does not wait in the transport.
+    pub timeout: Duration,
 }
 
 /// The fractions of the latest turns that were lost.

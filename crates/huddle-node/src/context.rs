@@ -31,6 +31,11 @@ impl Counters {
         self.received_bytes.fetch_add(datagram.len() as u64, Ordering::Relaxed);
     }
 
+    /// Returns how many datagrams and bytes all groups of the device have sent.
+    pub fn get_sent_counts(&self) -> [u64; 2] {
+        [&self.sent_datagrams, &self.sent_bytes].map(|counter| counter.load(Ordering::Relaxed))
+    }
+
     pub fn get_metrics(&self) -> Metrics {
         let counters = [
             ("sent_datagrams", &self.sent_datagrams),
