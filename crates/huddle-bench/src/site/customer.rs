@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use huddle_api::{Client, NewTicket, StallPayment};
-use huddle_engine::{SubmissionId, SubmissionState};
+use huddle_engine::{SubmissionId, SubmissionState, SubmissionView};
 use tokio::task::JoinSet;
 
 use super::journal::{FinalEntry, Observation, Record};
 use super::result::CustomerResult;
-use super::session::{SUBMIT_TIMEOUT, retry_call};
 use super::shard::Shard;
+use super::submission::submit_payment;
 
 /// Settlement gets the receipt of one in this many purchases.
 const RECEIPT_STRIDE: usize = 10;
@@ -55,19 +55,18 @@ impl Customer {
         if self.node.list_tickets().await?.is_empty() {
             self.node.add_ticket(&NewTicket { ticket: self.shard.plan.derive_ticket(self.device).to_string() }).await?;
         }
-        let start_s = self.shard.read_clock_s();
-        let mut tasks = JoinSet::from_iter(self.iter_purchases().map(|each| self.clone().run_purchase(each, start_s)));
+        let mut tasks = JoinSet::from_iter(self.iter_purchases().map(|each| self.clone().run_purchase(each)));
         while let Some(result) = tasks.join_next().await {
             result??;
         }
         std::future::pending().await
     }
 
-    async fn run_purchase(self, purchase: Purchase, start_s: f64) -> Result<()> {
+    async fn run_purchase(self, purchase: Purchase) -> Result<()> {
         let (Purchase { group, index }, shard) = (purchase, &self.shard);
         let (stall, id) = (&shard.groups[&group], purchase.create_id());
-        let (transfer, is_due) = (stall.schedule.transfers[index], stall.schedule.transfers[index].time_s >= start_s);
-        if is_due {
+        let transfer = stall.schedule.transfers[index];
+        if shard.is_submission_due(group, self.device, index) {
             shard.sleep_until(transfer.time_s).await;
             let payment = StallPayment {
                 id: id.clone(),
@@ -80,29 +79,35 @@ impl Customer {
                 is_new_id: true,
                 is_further_order: true,
             };
-            if tokio::time::timeout(SUBMIT_TIMEOUT, retry_call(|| self.node.pay_stall(&payment))).await != Ok(true) {
-                return self.node.get_node_info().await.map(drop).map_err(Into::into);
-            }
-            self.record_observation(group, Observation::Accepted(index, shard.measure_latency_ms(transfer.time_s)));
+            let (call, measure_latency_ms) =
+                (|| self.node.pay_stall(&payment), || shard.measure_latency_ms(transfer.time_s));
+            submit_payment(index, call, measure_latency_ms, |each| self.record_observation(group, each)).await;
         } else if !shard
             .journal
             .read_history(group, self.device, |history| history.list_pending_transfers().any(|each| each == index))
         {
             return Ok(());
         }
-        let view = match self.node.select_group(stall.id).wait_for_outcome(&id).await {
-            // The audit reports a lost purchase.
-            Err(huddle_api::Error::Refused(_)) => return Ok(()),
-            result => result?,
-        };
+        match self.node.select_group(stall.id).wait_for_outcome(&id).await {
+            // The audit reports a lost purchase, and finds one whose call the node executes later.
+            Err(huddle_api::Error::Refused(_)) => {}
+            result => self.record_purchase(purchase, &result?),
+        }
+        Ok(())
+    }
+
+    /// Records that the node holds `purchase`, and its result if `view` has one.
+    fn record_purchase(&self, Purchase { group, index }: Purchase, view: &SubmissionView) {
+        let transfer = self.shard.groups[&group].schedule.transfers[index];
+        let latency_ms = self.shard.measure_latency_ms(transfer.time_s);
+        self.record_observation(group, Observation::Accepted(index, latency_ms));
         if let Some(position) = view.position {
             let balance_change =
                 if view.state == SubmissionState::Applied { -transfer.amount.cast_signed() } else { 0 };
-            let latency_ms = is_due.then(|| shard.measure_latency_ms(transfer.time_s));
+            let latency_ms = (transfer.time_s >= self.shard.started_s).then_some(latency_ms);
             let entry = FinalEntry { position, balance_change, transfer: Some(index), latency_ms };
             self.record_observation(group, Observation::Final(entry));
         }
-        Ok(())
     }
 
     fn record_observation(&self, group: usize, observation: Observation) {
@@ -135,8 +140,11 @@ impl Customer {
                         view.position
                     ));
                 }
-                Ok(_) => {
-                    if let Some(position) = position.filter(|_| index.is_multiple_of(RECEIPT_STRIDE)) {
+                Ok(view) => {
+                    if position.is_none() {
+                        self.record_purchase(purchase, &view);
+                    }
+                    if let Some(position) = view.position.filter(|_| index.is_multiple_of(RECEIPT_STRIDE)) {
                         files.push(client.export_receipt(position).await?);
                     }
                 }

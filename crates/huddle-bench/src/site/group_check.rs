@@ -7,6 +7,7 @@ use huddle_ledger::{Proof, VerifiedStatement, verify_proof_file};
 use huddle_types::{AccountStatus, DirectVerifier};
 use serde::{Deserialize, Serialize};
 
+use super::outcomes::PaymentCounts;
 use super::plan::{GroupKind, Plan};
 use super::result::{MemberResult, Sample, compute_sample_stride};
 use super::transfers::{Schedule, Transfer};
@@ -36,13 +37,13 @@ pub(super) struct GroupReport {
     pub member_count: usize,
     /// Whether a shard with one of its members, or with its emulator, was lost, restarted or partitioned.
     pub is_disrupted: bool,
+    /// False if the shards that lost their data held its emulator, or so many members that the rest are no quorum.
+    pub has_quorum: bool,
     /// Whether a member exported a closing statement.
     pub is_closed: bool,
     /// The number of honest members in each phase at the end. Those of a lost shard are missing.
     pub final_phases: BTreeMap<String, usize>,
-    pub scheduled_count: usize,
-    pub accepted_count: usize,
-    pub final_count: usize,
+    pub counts: PaymentCounts,
     /// Members whose final entries sum to their balance in the closing statement.
     pub reconciled_count: usize,
     pub expelled_count: usize,
@@ -86,10 +87,10 @@ impl<'a> GroupCheck<'a> {
     }
 
     /// Fills [`Self::payments`] and [`Self::violations`], and returns the figures.
-    pub fn run_checks(&mut self, is_disrupted: bool) -> GroupReport {
+    pub fn run_checks(&mut self, is_disrupted: bool, has_quorum: bool) -> GroupReport {
         let (group, schedule) = (&self.plan.groups[self.index], Schedule::new(self.plan, self.index));
         self.check_audits();
-        let (payments, windows_us) = self.check_samples(&schedule);
+        let (payments, windows_us) = self.check_samples(&schedule, is_disrupted);
         let closing = self.find_closing_statement().cloned();
         let stride = compute_sample_stride(schedule.transfers.len());
         self.payments = payments.iter().flat_map(|&payment| std::iter::repeat_n(payment, stride)).collect();
@@ -100,15 +101,14 @@ impl<'a> GroupCheck<'a> {
             kind: group.kind,
             member_count: group.members.len(),
             is_disrupted,
+            has_quorum,
             is_closed: closing.is_some(),
             final_phases: self.count_final_phases(),
-            scheduled_count: schedule.transfers.len(),
-            accepted_count: self.members.iter().map(|member| member.accepted_count).sum(),
-            final_count: self
-                .members
-                .iter()
-                .map(|member| member.accepted_count - member.unfinished_transfers.len())
-                .sum(),
+            counts: PaymentCounts {
+                scheduled: schedule.transfers.len(),
+                unmeasured: schedule.transfers.len().saturating_sub(self.payments.len()),
+                ..self.members.iter().map(PaymentCounts::from_member).sum()
+            },
             expelled_count: accounts
                 .iter()
                 .filter(|account| matches!(account.status, AccountStatus::Expelled(_)))
@@ -182,9 +182,9 @@ impl<'a> GroupCheck<'a> {
     }
 
     /// Checks that payer and payee saw each sampled transfer at one position, and returns the microseconds until both
-    /// had, and by window until one had. A transfer that an end which was still running never reported counts as the time until the end of
-    /// the run.
-    fn check_samples(&mut self, schedule: &Schedule) -> (Vec<Payment>, Vec<Vec<u64>>) {
+    /// had, and by window until one had. A transfer that a party never reported counts as the time until that
+    /// party stopped for good, unless a disruption may have cost the record.
+    fn check_samples(&mut self, schedule: &Schedule, is_disrupted: bool) -> (Vec<Payment>, Vec<Vec<u64>>) {
         let members: BTreeMap<_, _> = self.members.iter().map(|member| (member.device, member)).collect();
         let mut samples = BTreeMap::<usize, BTreeMap<usize, Sample>>::new();
         for member in self.members {
@@ -195,8 +195,9 @@ impl<'a> GroupCheck<'a> {
         let mut payments = Vec::new();
         let load_start_s = self.plan.scenario.get_load_start_s();
         let mut windows_us = vec![Vec::new(); (self.plan.scenario.duration_s / WINDOW_S) as usize + 1];
-        for (index, ends) in samples {
-            let Some(transfer) = schedule.transfers.get(index) else { continue };
+        let stride = compute_sample_stride(schedule.transfers.len()).max(1);
+        for (index, transfer) in schedule.transfers.iter().enumerate().step_by(stride) {
+            let ends = samples.remove(&index).unwrap_or_default();
             let devices = [transfer.payer, transfer.payee];
             if let [Some(first), Some(second)] = devices.map(|device| ends.get(&device)?.1)
                 && first != second
@@ -204,16 +205,15 @@ impl<'a> GroupCheck<'a> {
                 let description = format!("P2: transfer {index} is at {first}, and for its payee at {second}");
                 self.add_violation(members[&transfer.payer], &description);
             }
-            let until_end_us = ((self.plan.scenario.get_end_s() - transfer.time_s) * 1e6) as u64;
-            let [payer_us, payee_us] = devices.map(|device| match ends.get(&device) {
-                Some(Sample(_, Some(_), latency_ms, _)) => latency_ms.map(|latency_ms| u64::from(latency_ms) * 1000),
-                Some(_) if self.plan.groups[self.index].customers.contains(&device) => Some(until_end_us),
-                _ => members
-                    .get(&device)?
-                    .audit
-                    .as_ref()
-                    .filter(|audit| audit.observed_since_s <= transfer.time_s)
-                    .map(|_| until_end_us),
+            let [payer_us, payee_us] = devices.map(|device| {
+                let is_observed = match ends.get(&device) {
+                    Some(Sample(_, Some(_), latency_ms, _)) => return latency_ms.map(|ms| u64::from(ms) * 1000),
+                    _ if !is_disrupted => true,
+                    Some(_) if self.plan.groups[self.index].customers.contains(&device) => true,
+                    _ => !ends.is_empty() && members.get(&device)?.audit.as_ref()?.observed_since_s <= transfer.time_s,
+                };
+                let stop_s = self.plan.devices[device].uptimes.last()?.interval_s.end;
+                is_observed.then_some(((stop_s - transfer.time_s) * 1e6) as u64)
             });
             let window = &mut windows_us[((transfer.time_s - load_start_s) / WINDOW_S) as usize];
             window.extend(payer_us.into_iter().chain(payee_us).min());

@@ -28,9 +28,13 @@ pub(super) enum Record {
     },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Observation {
+    /// The first call for the transfer with this index follows.
+    Submitted(usize),
+    /// The node refused every call for the transfer with this index, the last one with this code.
+    Refused(usize, String),
     /// The node acknowledged the transfer with this index, this many milliseconds after its scheduled time.
     Accepted(usize, u32),
     /// The node reported itself as a current member at this time.
@@ -47,7 +51,7 @@ pub(super) struct FinalEntry {
     pub balance_change: i64,
     /// The index of the scheduled transfer, if the entry is one.
     pub transfer: Option<usize>,
-    /// From the transfer's scheduled time. `None` if the node was not current then, or has restarted since.
+    /// From the transfer's scheduled time. `None` if the shard has started since.
     pub latency_ms: Option<u32>,
 }
 
@@ -68,8 +72,8 @@ struct State {
 impl State {
     fn apply_record(&mut self, record: &Record) {
         match *record {
-            Record::Member { group, device, observation } => {
-                self.histories.entry((group, device)).or_default().add_observation(observation);
+            Record::Member { group, device, ref observation } => {
+                self.histories.entry((group, device)).or_default().add_observation(observation.clone());
             }
             Record::NodeFailed { device, time_s, ref reason } => {
                 self.node_failures.entry(device).or_insert_with(|| format!("at {time_s:.1} s: {reason}"));
@@ -116,6 +120,10 @@ impl Journal {
     /// Runs `query` on what `device` has reported about `group` so far.
     pub fn read_history<T>(&self, group: usize, device: usize, query: impl FnOnce(&MemberHistory) -> T) -> T {
         query(self.state.lock().histories.entry((group, device)).or_default())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().histories.is_empty()
     }
 
     pub fn list_node_failures(&self) -> BTreeMap<usize, String> {

@@ -11,12 +11,15 @@ use walkdir::WalkDir;
 
 use super::credentials::TICKET_VALUE;
 use super::group_check::{GroupCheck, GroupReport, Payment};
+use super::machines::MachineReport;
+use super::outcomes::PaymentCounts;
 use super::placement::Placement;
-use super::plan::{GroupKind, Plan};
+use super::plan::{GroupKind, GroupPlan, Plan};
 use super::result::{CustomerResult, MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult, ShardSummary};
 use super::scenario::SiteTransport;
 use super::settlement::{Evidence, SettlementSummary, check_settlement};
 use super::timing::{TimingInput, TimingReport};
+use super::trace::TraceReport;
 use crate::analysis::Distribution;
 
 /// The number of violations, of unfinished transfers and of node failures that the text form shows.
@@ -27,7 +30,7 @@ const MAX_DISPLAYED_COUNT: usize = 10;
 pub struct SiteReport {
     /// The broken promises.
     pub violations: Vec<String>,
-    /// Each transfer that its payer's node accepted and never reported final.
+    /// Each submitted transfer that its payer's node never reported final.
     unfinished_transfers: Vec<String>,
     /// Over the transfers and purchases of all groups that are not disrupted.
     latency_ms: Distribution,
@@ -46,6 +49,8 @@ pub struct SiteReport {
     baseline_p99_percent: BTreeMap<usize, u64>,
     #[serde(default)]
     timing: TimingReport,
+    machines: MachineReport,
+    trace: TraceReport,
     groups: Vec<GroupReport>,
     shards: Vec<ShardSummary>,
 }
@@ -54,7 +59,7 @@ pub struct SiteReport {
 /// result count as lost. Their groups are disrupted, as are those of restarted shards and of `partitioned_shards`.
 pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_program: &Path) -> Result<SiteReport> {
     let (mut run, mut shards, mut members) = (None, BTreeMap::new(), BTreeMap::<usize, Vec<MemberResult>>::new());
-    let (mut report, mut customers, mut usages) = (SiteReport::default(), Vec::new(), Vec::new());
+    let (mut report, mut customers, mut usages) = (SiteReport::default(), Vec::new(), BTreeMap::new());
     for entry in paths.iter().flat_map(WalkDir::new) {
         let path = entry?.into_path();
         if !path.to_string_lossy().ends_with(RESULT_FILE_SUFFIX) {
@@ -62,10 +67,10 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
         }
         let result = ShardResult::read_file(&path)?;
         ensure!(*run.get_or_insert(result.run.clone()) == result.run, "{} is from another run", path.display());
+        usages.insert(result.summary.index, result.usage);
         ensure!(shards.insert(result.summary.index, result.summary).is_none(), "{} repeats a shard", path.display());
         result.members.into_iter().for_each(|member| members.entry(member.group).or_default().push(member));
         customers.extend(result.customers);
-        usages.push(result.usage);
     }
     let RunParameters { scenario, shard_count, .. } =
         run.with_context(|| format!("found no *{RESULT_FILE_SUFFIX} file"))?;
@@ -75,9 +80,10 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
     }
     let plan = Plan::new(scenario);
     let placement = Placement::new(&plan, shard_count);
-    let (mut evidence, payments) = report.check_groups(&plan, &placement, &members, |shard| {
-        partitioned_shards.contains(&shard) || shards.get(&shard).is_none_or(|summary| summary.was_interrupted)
-    });
+    let is_disrupted =
+        |shard| partitioned_shards.contains(&shard) || shards.get(&shard).is_none_or(|summary| summary.was_interrupted);
+    let is_lost = |shard| shards.get(&shard).is_none_or(|summary| summary.has_lost_data);
+    let (mut evidence, payments) = report.check_groups(&plan, &placement, &members, is_disrupted, is_lost);
     report.check_customers(customers, &mut evidence);
     let huddle_program = crate::process::prepare_launcher(huddle_program)?;
     let (settlement, violations) = check_settlement(&plan, &evidence, &huddle_program)?;
@@ -88,15 +94,27 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
     report.shards = shards.into_values().collect();
     let overloaded = report.shards.iter().filter(|shard| shard.is_overloaded());
     report.overloaded_shards = overloaded.map(|shard| shard.index).collect();
-    report.timing = TimingReport::new(&TimingInput {
+    let input = TimingInput {
         plan: &plan,
         placement: &placement,
         groups: &report.groups,
         payments: &payments,
-        usages: &usages,
+        usages: &Vec::from_iter(usages.into_values()),
         overloaded_shards: &report.overloaded_shards,
-    });
+    };
+    (report.timing, report.trace) = (TimingReport::new(&input), TraceReport::new(&input, &members));
+    report.machines = MachineReport::new(&input, &report.shards);
     Ok(report)
+}
+
+/// Returns whether the honest members that stay in `group` are a quorum without the devices for which `is_lost` holds.
+fn has_quorum(plan: &Plan, group: &GroupPlan, is_lost: impl Fn(usize) -> bool) -> bool {
+    let members = group.members.iter().filter(|member| member.leave_s.is_none()).map(|member| member.device);
+    let devices = members.filter(|&device| {
+        plan.devices[device].uptimes.last().is_some_and(|last| last.interval_s.end >= plan.scenario.get_end_s())
+    });
+    let remaining = devices.clone().filter(|&device| plan.devices[device].behavior.is_none() && !is_lost(device));
+    3 * remaining.count() > 2 * devices.count()
 }
 
 impl SiteReport {
@@ -117,6 +135,7 @@ impl SiteReport {
         placement: &Placement,
         members: &BTreeMap<usize, Vec<MemberResult>>,
         is_disrupted: impl Fn(usize) -> bool + Sync,
+        is_lost: impl Fn(usize) -> bool + Sync,
     ) -> (Evidence, Vec<Vec<Payment>>) {
         let is_excused =
             |device: usize| plan.devices[device].behavior.is_some() || is_disrupted(placement.devices[&device].shard);
@@ -126,7 +145,9 @@ impl SiteReport {
                 (plan.scenario.transport == SiteTransport::Radio).then(|| placement.emulators[&group.channel]);
             let mut locations = group.iter_devices().map(|device| placement.devices[&device]).chain(emulator);
             let mut check = GroupCheck::new(plan, index, members.get(&index).map_or(&[], Vec::as_slice));
-            let report = check.run_checks(locations.any(|location| is_disrupted(location.shard)));
+            let has_quorum = emulator.is_none_or(|location| !is_lost(location.shard))
+                && has_quorum(plan, group, |device| is_lost(placement.devices[&device].shard));
+            let report = check.run_checks(locations.any(|location| is_disrupted(location.shard)), has_quorum);
             if group.kind == GroupKind::Stall {
                 check.check_staff_statements(is_excused);
             }
@@ -139,7 +160,14 @@ impl SiteReport {
             let results = members.get(&group.index).map_or(&[][..], Vec::as_slice);
             let is_customer = |result: &&MemberResult| plan.groups[group.index].customers.contains(&result.device);
             for result in results {
-                let describe = |index| format!("group {}, device {}: transfer {index}", group.index, result.device);
+                let describe = |index| {
+                    let state = match result.unacknowledged_transfers.get(index) {
+                        None => "accepted and never final".to_owned(),
+                        Some(None) => "unanswered".to_owned(),
+                        Some(Some(code)) => format!("refused as {code}"),
+                    };
+                    format!("{state}: group {}, device {}: transfer {index}", group.index, result.device)
+                };
                 self.unfinished_transfers.extend(result.unfinished_transfers.iter().map(describe));
                 evidence.files.extend(result.audit.as_ref().and_then(|audit| audit.statement.clone()));
             }
@@ -160,7 +188,7 @@ impl SiteReport {
             }
             // A shard that was interrupted may have lost the record of an acknowledgement.
             let is_observed = closing.is_some() && !group.is_disrupted;
-            if group.kind == GroupKind::Stall && is_observed && group.final_count == group.accepted_count {
+            if group.kind == GroupKind::Stall && is_observed && results.iter().all(MemberResult::has_all_outcomes) {
                 evidence.takings.insert(
                     group.index,
                     results.iter().filter(is_customer).map(|each| -i128::from(each.balance)).sum(),
@@ -168,8 +196,7 @@ impl SiteReport {
             }
             for result in results.iter().filter(is_customer) {
                 *evidence.spending.entry(result.device).or_default() -= i128::from(result.balance);
-                uncertain_customers
-                    .extend((!is_observed || !result.unfinished_transfers.is_empty()).then_some(result.device));
+                uncertain_customers.extend((!is_observed || !result.has_all_outcomes()).then_some(result.device));
             }
             latencies_us
                 .entry(group.kind)
@@ -209,14 +236,12 @@ impl SiteReport {
         let p99_ms = Distribution::from_micros(measured.map(|group| (group.latency_ms.p99 * 1e3) as u64));
         writeln!(
             formatter,
-            "{}{} groups: count={} scheduled={} accepted={} final={} members={} reconciled={} expelled={} \
+            "{}{} groups: count={} {} members={} reconciled={} expelled={} \
              closed={} group_p99_ms: median={:.0} p99={:.0} max={:.0}",
             if is_disrupted { "disrupted " } else { "" },
             kind.get_name(),
             sum_counts(|_| 1),
-            sum_counts(|group| group.scheduled_count),
-            sum_counts(|group| group.accepted_count),
-            sum_counts(|group| group.final_count),
+            groups.clone().map(|group| group.counts).sum::<PaymentCounts>(),
             sum_counts(|group| group.member_count),
             sum_counts(|group| group.reconciled_count),
             sum_counts(|group| group.expelled_count),
@@ -266,6 +291,7 @@ impl SiteReport {
 impl fmt::Display for SiteReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.timing.fmt(formatter)?;
+        self.machines.fmt(formatter)?;
         self.format_shards(formatter)?;
         for is_disrupted in [false, true] {
             for kind in [GroupKind::Peak, GroupKind::Kitty, GroupKind::Stall] {
@@ -291,19 +317,22 @@ impl fmt::Display for SiteReport {
              deposited={deposited} drawn={drawn} owed={owed} \
              compared: vendors={vendor_count} tickets={ticket_count} kitties={kitty_count}"
         )?;
-        for group in self.groups.iter().filter(|group| !group.is_closed).take(MAX_DISPLAYED_COUNT) {
-            let GroupReport { index, member_count, final_phases, .. } = group;
-            writeln!(
-                formatter,
-                "no closing statement: group {index} of {member_count} members, with {final_phases:?}"
-            )?;
-        }
+        self.trace.format_groups(formatter, &self.groups)?;
         for transfer in self.unfinished_transfers.iter().take(MAX_DISPLAYED_COUNT) {
-            writeln!(formatter, "accepted and never final: {transfer}")?;
+            writeln!(formatter, "{transfer}")?;
         }
         for violation in self.violations.iter().take(MAX_DISPLAYED_COUNT) {
             writeln!(formatter, "VIOLATION: {violation}")?;
         }
+        let quorate = self.groups.iter().filter(|group| group.has_quorum);
+        let PaymentCounts { never_final, refused, unanswered, .. } = quorate.clone().map(|group| group.counts).sum();
+        writeln!(
+            formatter,
+            "groups with a quorum: count={} unclosed={} accepted_never_final={never_final} refused={refused} \
+             unanswered={unanswered} undisrupted_p99_ms={p99:.0}",
+            quorate.clone().count(),
+            quorate.filter(|group| !group.is_closed).count(),
+        )?;
         write!(
             formatter,
             "site: groups={} nodes={} unfinished={} violations={}",

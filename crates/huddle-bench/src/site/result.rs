@@ -1,6 +1,6 @@
 //! The compact file that a shard writes at its end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, Write};
 use std::path::Path;
@@ -13,7 +13,9 @@ use huddle_engine::{LogHead, Phase};
 use serde::{Deserialize, Serialize};
 
 use super::journal::{FinalEntry, Observation};
+use super::machines::MachineUsage;
 use super::scenario::SiteScenario;
+use super::submission::SUBMIT_TIMEOUT;
 use super::transfers::Schedule;
 use super::usage::{ChannelLoad, Counters};
 use crate::backend::ResourceUsage;
@@ -51,6 +53,8 @@ pub(super) struct ShardSummary {
     pub core_count: usize,
     /// Whether the shard was started, or started again, after the run began.
     pub was_interrupted: bool,
+    /// Whether it then had an empty disk.
+    pub has_lost_data: bool,
     /// How late the shard's timers fired, which delays submissions and observations alike.
     pub timer_lateness_p99_ms: f64,
     pub emulator_lateness_p99_ms: f64,
@@ -84,6 +88,7 @@ pub(super) struct ShardUsage {
     pub channels: BTreeMap<usize, ChannelLoad>,
     /// The fraction of the machine's cores that the shard and its nodes used under load.
     pub cpu_ratio: f64,
+    pub machine: MachineUsage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,15 +133,27 @@ impl Completion {
 pub(super) struct MemberResult {
     pub group: usize,
     pub device: usize,
+    pub submitted_count: usize,
     pub accepted_count: usize,
-    /// The accepted transfers that it never reported final.
+    /// The submitted transfers that it neither refused, nor acknowledged within [`SUBMIT_TIMEOUT`] of their scheduled time.
+    pub timed_out_count: usize,
+    /// The submitted transfers that it never reported final.
     pub unfinished_transfers: Vec<usize>,
+    /// Those of them that it never acknowledged, each with the code of its refusal if the node answered.
+    pub unacknowledged_transfers: BTreeMap<usize, Option<String>>,
     /// The sum of the balance changes of all entries that it reported final.
     pub balance: i64,
     pub samples: Vec<Sample>,
     /// `None` if the member was not running at the end, and for a customer.
     pub audit: Option<Audit>,
     pub violations: Vec<String>,
+}
+
+impl MemberResult {
+    /// Returns whether each transfer that it submitted is final or was refused.
+    pub fn has_all_outcomes(&self) -> bool {
+        self.unfinished_transfers.iter().all(|index| matches!(self.unacknowledged_transfers.get(index), Some(Some(_))))
+    }
 }
 
 /// A customer's state at the end of the run.
@@ -179,6 +196,9 @@ pub(super) struct Audit {
 /// One member's part of the journal.
 #[derive(Default)]
 pub(super) struct MemberHistory {
+    submitted: BTreeSet<usize>,
+    /// The code of each refusal, by transfer.
+    refusals: BTreeMap<usize, String>,
     /// The latency of each acknowledgement in milliseconds, by transfer.
     accepted: BTreeMap<usize, u32>,
     pub joined_s: Option<f64>,
@@ -195,9 +215,13 @@ impl MemberHistory {
         self.entries.contains_key(&position)
     }
 
-    /// Lists the transfers that the node acknowledged and never reported final.
+    pub fn has_submitted(&self, index: usize) -> bool {
+        self.submitted.contains(&index)
+    }
+
+    /// Lists the submitted transfers that the node never reported final.
     pub fn list_pending_transfers(&self) -> impl Iterator<Item = usize> {
-        self.accepted.keys().copied().filter(|index| !self.transfers.contains_key(index))
+        self.submitted.iter().copied().filter(|index| !self.transfers.contains_key(index))
     }
 
     /// Returns whether the node has acknowledged transfer `index`, and its position if the node has reported one.
@@ -229,10 +253,18 @@ impl MemberHistory {
         let finals =
             self.transfers.iter().map(|(&index, entry)| build_sample(index, Some(entry.position), entry.latency_ms));
         let samples = finals.chain(self.list_pending_transfers().map(|index| build_sample(index, None, None)));
+        let has_timed_out = |index: &&usize| match self.accepted.get(index) {
+            Some(&latency_ms) => u128::from(latency_ms) > SUBMIT_TIMEOUT.as_millis(),
+            None => !self.refusals.contains_key(index),
+        };
+        let unacknowledged = self.list_pending_transfers().filter(|index| !self.accepted.contains_key(index));
         MemberResult {
             group,
             device,
+            submitted_count: self.submitted.len(),
             accepted_count: self.accepted.len(),
+            timed_out_count: self.submitted.iter().filter(has_timed_out).count(),
+            unacknowledged_transfers: unacknowledged.map(|index| (index, self.refusals.get(&index).cloned())).collect(),
             unfinished_transfers: self.list_pending_transfers().collect(),
             balance: self.entries.values().map(|entry| entry.balance_change).sum(),
             samples: samples.filter(|sample| sample.0.is_multiple_of(stride)).collect(),
@@ -243,7 +275,9 @@ impl MemberHistory {
 
     pub fn add_observation(&mut self, observation: Observation) {
         match observation {
-            Observation::Accepted(index, latency_ms) => _ = self.accepted.insert(index, latency_ms),
+            Observation::Submitted(index) => _ = self.submitted.insert(index),
+            Observation::Refused(index, code) => _ = self.refusals.insert(index, code),
+            Observation::Accepted(index, latency_ms) => _ = self.accepted.entry(index).or_insert(latency_ms),
             Observation::Joined(time_s) => _ = self.joined_s.get_or_insert(time_s),
             Observation::Dissolved(time_s) => _ = self.dissolved_s.get_or_insert(time_s),
             Observation::Head(head) => self.heads.push(head),

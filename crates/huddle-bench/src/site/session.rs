@@ -6,17 +6,15 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use huddle_api::{Client, EntryQuery, GroupClient, JoinRequest, Order, Scope, StreamQuery, Update, WaitQuery};
 use huddle_engine::{EntryKind, EntryResult, EntryView, Phase, Request, SubmissionId};
-use huddle_types::Invite;
+use huddle_types::{Hash, Invite};
 use tokio::task::JoinSet;
 
 use super::journal::{FinalEntry, Observation, Record};
 use super::plan::{GroupKind, Membership};
 use super::result::Audit;
 use super::shard::{LocalGroup, Shard};
+use super::submission::{RETRY_INTERVAL, retry_call, submit_payment};
 
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// A transfer that its node still refuses after this long is never submitted.
-pub(super) const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// An entry that the node's history holds must reach an open stream within this time.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -30,18 +28,6 @@ pub(super) struct Session {
 
 fn create_transfer_id(index: usize) -> SubmissionId {
     format!("t{index}").parse().expect("the id is valid")
-}
-
-/// Repeats `call` while it may succeed later, and returns whether it did. A payee is unknown until this node has
-/// ordered its join.
-pub(super) async fn retry_call<T, F: Future<Output = huddle_api::Result<T>>>(call: impl Fn() -> F) -> bool {
-    loop {
-        match call().await.map(drop) {
-            Err(error) if error.is_retryable() || error.get_code() == "unknown_account" => {}
-            result => return result.is_ok(),
-        }
-        tokio::time::sleep(RETRY_INTERVAL).await;
-    }
 }
 
 impl Session {
@@ -87,7 +73,13 @@ impl Session {
         }
         for index in pending_transfers {
             let submission = self.client.get_submission(&create_transfer_id(index), WaitQuery::default()).await;
-            if submission.is_err_and(|error| error.get_code() == "unknown_submission") {
+            let Membership { group, device, .. } = self.member;
+            let (is_accepted, _) =
+                self.shard.journal.read_history(group, device, |history| history.find_transfer(index));
+            if submission.is_ok() {
+                let latency_ms = self.shard.measure_latency_ms(self.get_group().schedule.transfers[index].time_s);
+                self.record_observation(Observation::Accepted(index, latency_ms));
+            } else if is_accepted && submission.is_err_and(|error| error.get_code() == "unknown_submission") {
                 violations.push(format!("P6: the acknowledged transfer {index} is lost"));
             }
         }
@@ -129,8 +121,8 @@ impl Session {
         Ok(None)
     }
 
-    /// Returns whether this is the group's first member that stays to the end, preferring shards that run emulators:
-    /// a test that loses machines spares those. At a stall, all staff are.
+    /// Returns whether this member exports the group's statement. All staff of a stall do. In another group it is one that
+    /// stays to the end, on a random shard among those that may run emulators: a test that loses machines spares those.
     fn is_statement_source(&self) -> bool {
         let Shard { plan, placement, .. } = &*self.shard;
         let reliable = plan.groups[self.member.group].members.iter().filter(|member| {
@@ -138,8 +130,10 @@ impl Session {
             let is_always_up = device.uptimes[0].interval_s.end >= plan.scenario.get_end_s();
             is_always_up && device.behavior.is_none() && member.leave_s.is_none()
         });
-        let source =
-            reliable.min_by_key(|member| placement.devices[&member.device].shard % plan.scenario.radio_shard_stride);
+        let source = reliable.min_by_key(|member| {
+            let shard = placement.devices[&member.device].shard;
+            (shard % plan.scenario.radio_shard_stride, Hash::compute("site statement", &(member.group, shard)).0)
+        });
         plan.groups[self.member.group].kind == GroupKind::Stall
             || source.is_some_and(|member| member.device == self.member.device)
     }
@@ -166,40 +160,39 @@ impl Session {
     }
 
     async fn submit_transfers(&self) {
-        let (start_s, mut submissions) = (self.shard.read_clock_s(), JoinSet::new());
+        let mut submissions = JoinSet::new();
         for (index, transfer) in self.get_group().schedule.transfers.iter().enumerate() {
-            if transfer.payer != self.member.device || transfer.time_s < start_s {
+            if !self.shard.is_submission_due(self.member.group, self.member.device, index) {
                 continue;
             }
             self.shard.sleep_until(transfer.time_s).await;
             let payee = self.get_group().keys[&transfer.payee];
             let request = Request::Transfer { payee, amount: transfer.amount, reference: String::new() };
-            let (session, time_s) = (self.clone(), transfer.time_s);
-            submissions.spawn(tokio::time::timeout(SUBMIT_TIMEOUT, async move {
-                if session.submit_request(create_transfer_id(index), request).await {
-                    session.record_observation(Observation::Accepted(index, session.shard.measure_latency_ms(time_s)));
-                }
-            }));
+            let (session, id, time_s) = (self.clone(), create_transfer_id(index), transfer.time_s);
+            submissions.spawn(async move {
+                let measure_latency_ms = || session.shard.measure_latency_ms(time_s);
+                let call = || session.client.submit(&id, &request);
+                submit_payment(index, call, measure_latency_ms, |each| session.record_observation(each)).await;
+            });
             while submissions.try_join_next().is_some() {}
         }
         submissions.join_all().await;
     }
 
-    async fn submit_request(&self, id: SubmissionId, request: Request) -> bool {
-        retry_call(|| self.client.submit(&id, &request)).await
+    async fn submit_request(&self, id: SubmissionId, request: Request) {
+        retry_call(|| self.client.submit(&id, &request)).await;
     }
 
     /// Reads the history from its start, so that what the node reported before a restart is compared again.
     async fn record_updates(&self) -> Result<()> {
         let mut stream = self.client.stream_updates(StreamQuery::default()).await?;
-        let mut current_since_s = f64::INFINITY;
+        let mut has_joined = false;
         loop {
             match stream.read_update().await? {
                 Update::Status(status) => {
                     let now_s = self.shard.read_clock_s();
                     if status.is_current && status.phase != Phase::Joining {
-                        if now_s < current_since_s {
-                            current_since_s = now_s;
+                        if !std::mem::replace(&mut has_joined, true) {
                             self.record_observation(Observation::Joined(now_s));
                         }
                         self.record_observation(Observation::Head(status.log_head));
@@ -208,15 +201,13 @@ impl Session {
                         self.record_observation(Observation::Dissolved(now_s));
                     }
                 }
-                Update::Entry(entry) => {
-                    self.record_observation(Observation::Final(self.describe_entry(&entry, current_since_s)));
-                }
+                Update::Entry(entry) => self.record_observation(Observation::Final(self.describe_entry(&entry))),
                 _ => {}
             }
         }
     }
 
-    fn describe_entry(&self, entry: &EntryView, current_since_s: f64) -> FinalEntry {
+    fn describe_entry(&self, entry: &EntryView) -> FinalEntry {
         let (group, now_s) = (self.get_group(), self.shard.read_clock_s());
         let [payer, payee] = [&entry.account, &entry.counterparty].map(|label| group.find_device(label.as_ref()?.key?));
         let amount = entry.amount.unwrap_or(0);
@@ -228,8 +219,9 @@ impl Session {
         let transfer =
             payer.zip(payee).and_then(|(payer, payee)| group.schedule.find_transfer(payer, payee, amount, now_s));
         let scheduled_s = transfer.map(|index| group.schedule.transfers[index].time_s);
-        let latency_ms =
-            scheduled_s.filter(|&time_s| time_s >= current_since_s).map(|time_s| self.shard.measure_latency_ms(time_s));
+        let latency_ms = scheduled_s
+            .filter(|&time_s| time_s >= self.shard.started_s)
+            .map(|time_s| self.shard.measure_latency_ms(time_s));
         FinalEntry { position: entry.position, balance_change, transfer, latency_ms }
     }
 

@@ -28,12 +28,12 @@ const STAGE_NAMES: [&str; 4] = ["accept", "final_at_payer", "final_at_payee", "t
 const CAUSE_NAMES: [&str; 5] = ["overloaded_machine", "congested_channel", "disrupted", "arrival", "none"];
 
 /// Figures by name.
-type Figures = BTreeMap<String, f64>;
+pub(super) type Figures = BTreeMap<String, f64>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct TimingReport {
     phases: Vec<PhaseTiming>,
-    /// By kind over the groups that are not disrupted, and as `all` over every group.
+    /// By kind and as `undisrupted` over the groups that are not disrupted, and as `all` over every group.
     payments: BTreeMap<String, PaymentTiming>,
     /// The honest nodes under load, by the kind of their first group.
     nodes: BTreeMap<String, Figures>,
@@ -43,9 +43,9 @@ pub(super) struct TimingReport {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Percentiles {
-    p50: f64,
-    p90: f64,
+pub(super) struct Percentiles {
+    pub p50: f64,
+    pub p90: f64,
     max: f64,
 }
 
@@ -86,6 +86,8 @@ struct ChannelTiming {
     airtime_ratio: f64,
     max_window_airtime_ratio: f64,
     collided_ratio: f64,
+    /// The share that the load explains. The rest is due to frames that reached the emulator in bursts.
+    reference_collided_ratio: f64,
     /// The payload that its honest nodes sent, by traffic class.
     bytes_per_s: Figures,
 }
@@ -111,11 +113,11 @@ struct PaymentRow {
 }
 
 /// Returns `numerator / denominator`, or 0 for a `denominator` of 0.
-fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
+pub(super) fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
     if denominator > 0.0 { numerator / denominator } else { 0.0 }
 }
 
-fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
+pub(super) fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
     let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     compute_ratio(sum, count)
 }
@@ -139,7 +141,7 @@ fn compute_lower_bound_ms(radio: &RadioConfig, kind: GroupKind, voter_count: usi
 
 impl Percentiles {
     /// Uses the nearest rank.
-    fn new(values: impl Iterator<Item = f64>) -> Self {
+    pub fn new(values: impl Iterator<Item = f64>) -> Self {
         let mut values = Vec::from_iter(values);
         values.sort_unstable_by(f64::total_cmp);
         let [p50, p90, max] = [50, 90, 100]
@@ -270,7 +272,9 @@ impl TimingReport {
         let mut rows = BTreeMap::<String, Vec<PaymentRow>>::new();
         for (group, payments) in input.groups.iter().zip(input.payments) {
             let group_rows = input.list_rows(group, payments);
-            for name in (!group.is_disrupted).then(|| group.kind.get_name()).into_iter().chain(["all"]) {
+            for name in
+                [group.kind.get_name(), "undisrupted"].into_iter().filter(|_| !group.is_disrupted).chain(["all"])
+            {
                 rows.entry(name.to_owned()).or_default().extend(&group_rows);
             }
         }
@@ -292,6 +296,7 @@ impl TimingReport {
                 airtime_ratio: compute_mean(airtime_ratios.clone()),
                 max_window_airtime_ratio: airtime_ratios.fold(0.0, f64::max),
                 collided_ratio: compute_ratio(load.collided_count as f64, load.frame_count as f64),
+                reference_collided_ratio: compute_ratio(load.reference_collided_count as f64, load.frame_count as f64),
                 bytes_per_s: summarize_traffic(by_channel.entry(channel).or_default(), input.plan.scenario.duration_s),
             };
             report.channels.insert(channel, timing);
@@ -302,9 +307,10 @@ impl TimingReport {
     fn format_channels(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let summarize = |select: fn(&ChannelTiming) -> f64| Percentiles::new(self.channels.values().map(select));
         let (airtime, collided) = (summarize(|each| each.airtime_ratio), summarize(|each| each.collided_ratio));
+        let excess = summarize(|each| each.collided_ratio - each.reference_collided_ratio);
         writeln!(
             formatter,
-            "channels: count={} airtime_ratio: {airtime} collided_ratio: {collided}",
+            "channels: count={} airtime_ratio: {airtime} collided_ratio: {collided} excess_collided_ratio: {excess}",
             self.channels.len()
         )?;
         let mut channels = Vec::from_iter(&self.channels);
@@ -313,10 +319,11 @@ impl TimingReport {
         for (rank, (index, channel)) in ranks.into_iter().filter_map(|rank| Some((rank + 1, channels.get(rank)?))) {
             writeln!(
                 formatter,
-                "  rank {rank}, channel {index}: airtime={:.2} max_window={:.2} collided={:.3} bytes_per_s: {}",
+                "  rank {rank}, channel {index}: airtime={:.2} max_window={:.2} collided={:.3} reference={:.3} bytes_per_s: {}",
                 channel.airtime_ratio,
                 channel.max_window_airtime_ratio,
                 channel.collided_ratio,
+                channel.reference_collided_ratio,
                 format_figures(&channel.bytes_per_s, 0)
             )?;
         }
@@ -324,7 +331,7 @@ impl TimingReport {
     }
 }
 
-fn format_figures(figures: &Figures, precision: usize) -> String {
+pub(super) fn format_figures(figures: &Figures, precision: usize) -> String {
     let format_figure = |(name, value): (&String, &f64)| {
         format!("{name}={value:.0$}", if value.fract() == 0.0 || *value >= 1e3 { 0 } else { precision })
     };
@@ -366,6 +373,8 @@ impl fmt::Display for TimingReport {
 mod tests {
     use serde_json::json;
 
+    use super::super::machines::MachineUsage;
+    use super::super::outcomes::PaymentCounts;
     use super::super::scenario::SiteScenario;
     use super::super::transfers::Transfer;
     use super::*;
@@ -377,7 +386,7 @@ mod tests {
         let plan = Plan::new(toml::from_str::<SiteScenario>(scenario).unwrap());
         let group = json!({
             "index": 0, "kind": "kitty", "member_count": 4, "is_disrupted": false, "is_closed": true, "final_phases": {},
-            "scheduled_count": 0, "accepted_count": 0, "final_count": 0, "reconciled_count": 0, "expelled_count": 0,
+            "has_quorum": true, "counts": PaymentCounts::default(), "reconciled_count": 0, "expelled_count": 0,
             "latency_ms": Distribution::default(), "latency_ms_by_window": [],
         });
         let build_payment = |offset_s, stages_us| {
@@ -394,12 +403,11 @@ mod tests {
             let completion = json!({ "due_s": 10, "finished_s": finished_s, "is_complete": is_complete });
             let usage = json!({
                 "completions": { "load": { "0": completion } }, "node_counters": { "0": { "kitty": counters } },
-                "channels": channels, "cpu_ratio": 0.5,
+                "channels": channels, "cpu_ratio": 0.5, "machine": MachineUsage::default(),
             });
             serde_json::from_value(usage).unwrap()
         };
-        let channels =
-            json!({ "0": { "airtime_ratios": [0.25, 0.75], "frame_count": 100, "collided_count": collided_count } });
+        let channels = json!({ "0": { "airtime_ratios": [0.25, 0.75], "frame_count": 100, "collided_count": collided_count, "reference_collided_count": 2 } });
         json!(TimingReport::new(&TimingInput {
             placement: &Placement::new(&plan, 2),
             plan: &plan,
@@ -438,6 +446,7 @@ mod tests {
             ("/nodes/all/radio_wait_percent", 82.5),
             ("/channels/0/airtime_ratio", 0.5),
             ("/channels/0/collided_ratio", 0.05),
+            ("/channels/0/reference_collided_ratio", 0.02),
             ("/channels/0/bytes_per_s/turns", 150.0),
             ("/channels/0/bytes_per_s/coded_repair", 50.0),
             ("/channels/0/bytes_per_s/customers", 20.0),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use huddle_api::Client;
-use huddle_radio::{Emulator, RadioStatistics};
+use huddle_radio::Emulator;
 use serde::{Deserialize, Serialize};
 
 use super::shard::Shard;
@@ -63,21 +63,25 @@ pub(super) struct ChannelLoad {
     pub airtime_ratios: Vec<Option<f64>>,
     pub frame_count: u64,
     pub collided_count: u64,
+    /// The collisions of the same frames at random times.
+    pub reference_collided_count: u64,
 }
 
 /// Samples `emulators` from now to the end of the load, and returns their figures in the same order.
 pub(super) async fn measure_channels(shard: &Shard, emulators: &[Emulator]) -> Vec<ChannelLoad> {
-    let read_statistics = || Vec::from_iter(emulators.iter().map(|emulator| emulator.get_statistics().radio));
+    let read_statistics = || Vec::from_iter(emulators.iter().map(Emulator::get_statistics));
     let (start_s, end_s) = (shard.plan.scenario.get_load_start_s(), shard.plan.scenario.get_load_end_s());
     let mut loads = vec![ChannelLoad::default(); emulators.len()];
-    let mut previous: Vec<RadioStatistics> = read_statistics();
+    let mut previous = read_statistics();
     for window in 1..=((end_s - start_s) / WINDOW_S).ceil() as usize {
         let window_end_s = end_s.min(start_s + window as f64 * WINDOW_S);
         shard.sleep_until(window_end_s).await;
         for ((load, earlier), later) in loads.iter_mut().zip(&mut previous).zip(read_statistics()) {
-            load.airtime_ratios.push((shard.started_s < window_end_s).then(|| later.compute_airtime_ratio(earlier)));
-            load.frame_count += later.total.frame_count - earlier.total.frame_count;
-            load.collided_count += later.collided_count - earlier.collided_count;
+            load.airtime_ratios
+                .push((shard.started_s < window_end_s).then(|| later.radio.compute_airtime_ratio(&earlier.radio)));
+            load.frame_count += later.radio.total.frame_count - earlier.radio.total.frame_count;
+            load.collided_count += later.radio.collided_count - earlier.radio.collided_count;
+            load.reference_collided_count += later.reference_collided_count - earlier.reference_collided_count;
             *earlier = later;
         }
     }

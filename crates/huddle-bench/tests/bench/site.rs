@@ -45,6 +45,17 @@ fn wait_for_shards(shards: Shards) {
     assert_eq!(shards.processes.map(|mut shard| shard.wait().unwrap().code()), [Some(0); 2]);
 }
 
+fn sleep_until(shards: &Shards, time_s: u64) {
+    std::thread::sleep(Duration::from_secs(shards.start_unix_s + time_s).saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
+}
+
+fn list_children(process: &Child) -> Vec<Pid> {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", process.id())).unwrap();
+    let text =
+        String::from_iter(tasks.filter_map(|task| std::fs::read_to_string(task.unwrap().path().join("children")).ok()));
+    text.split_whitespace().map(|pid| Pid::from_raw(pid.parse().unwrap()).unwrap()).collect()
+}
+
 fn merge_results(directory: &Path, paths: &[&str]) -> (Option<i32>, String) {
     let mut command = Command::new(PROGRAM);
     let Output { status, stdout, stderr } =
@@ -77,9 +88,11 @@ fn site_settles_and_merge_detects_altered_or_missing_results() {
 
     let (exit_code, text) = merge_results(directory, &["results/0.shard.json.gz"]);
     assert!(exit_code == Some(0) && text.contains("missing=[1]") && text.contains("disrupted"), "{text}");
+    assert!(text.contains("groups with a quorum: count=0 "), "{text}");
 
     let (exit_code, text) = merge_results(directory, &["results", "--partitioned", "1"]);
     assert!(exit_code == Some(0) && text.contains("undisrupted latency_ms: count=0 "), "{text}");
+    assert!(text.contains("groups with a quorum: count=2 unclosed=0 "), "{text}");
     assert_eq!(merge_results(directory, &["results", "--partitioned", "2"]).0, Some(2));
 
     for (pointer, value, expected_exit_code, expected_text) in [
@@ -103,14 +116,37 @@ fn shard_that_reads_its_streams_late_reports_no_violation() {
     let scenario = SCENARIO.replace("members_min = 4\nmembers_mean = 4", "members_min = 5\nmembers_mean = 5");
     let shards = start_shards(directory.path(), &scenario);
     for (time_s, signal) in [(11, Signal::STOP), (30, Signal::CONT)] {
-        std::thread::sleep(
-            Duration::from_secs(shards.start_unix_s + time_s).saturating_sub(UNIX_EPOCH.elapsed().unwrap()),
-        );
+        sleep_until(&shards, time_s);
         kill_process(Pid::from_child(&shards.processes[1]), signal).unwrap();
     }
     wait_for_shards(shards);
     let (exit_code, text) = merge_results(directory.path(), &["results"]);
     assert!(exit_code == Some(0) && text.contains("closed=2 "), "{text}");
+}
+
+/// Bug 2504. Every node is stopped from before the load until 11 s after it.
+#[test]
+fn payments_that_are_acknowledged_after_the_submit_timeout_are_counted() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO
+        .replace("drain_s = 8", "drain_s = 18\nstall_ratio = 0.5\npurchases_per_s = 5")
+        .replace("second_group_ratio = 0.4", "transient_group_ratio = 0");
+    let shards = start_shards(directory.path(), &scenario);
+    sleep_until(&shards, 8);
+    let nodes = Vec::from_iter(shards.processes.iter().flat_map(list_children));
+    nodes.iter().for_each(|&pid| kill_process(pid, Signal::STOP).unwrap());
+    sleep_until(&shards, 24);
+    nodes.iter().for_each(|&pid| kill_process(pid, Signal::CONT).unwrap());
+    wait_for_shards(shards);
+    let (exit_code, text) = merge_results(directory.path(), &["results"]);
+    assert!(exit_code == Some(0) && text.contains("vendors=1 "), "{text}");
+    let report: Value = serde_json::from_reader(File::open(directory.path().join("report.json")).unwrap()).unwrap();
+    for group in [&report["groups"][0], &report["groups"][1]] {
+        let (counts, latency_ms) = (&group["counts"], &group["latency_ms"]);
+        assert_eq!([&counts["submitted"], &counts["timed_out"], &latency_ms["count"]], [&counts["scheduled"]; 3]);
+        assert!(latency_ms["p50"].as_f64() > Some(10_000.0), "{text}");
+        assert_eq!(report["trace"]["groups"][group["index"].to_string()]["slow_count"], counts["scheduled"]);
+    }
 }
 
 #[test]
