@@ -7,9 +7,9 @@ use huddle_radio::{Partition, RadioConfig, RadioFault};
 use huddle_types::{BeaconSchedule, ChannelEstimate, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, attribute_unordered_events, start_network};
+use crate::{SECOND, assert_convergence, start_network};
 
-fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64 {
+pub fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64 {
     let get_counts = |network: &Network| {
         (
             network.sum_statistic(|counters| counters.sent_repair_bytes),
@@ -52,25 +52,13 @@ fn a_member_with_high_loss_gets_more_repair_data() {
     assert_convergence(&mut network, 3 * SECOND);
 }
 
-/// Returns a group of 80, in which four members have had 60% loss for 5 s.
-fn start_network_with_tripled_loss() -> Network {
+/// Bug 1591.
+#[test]
+fn members_of_a_full_group_keep_up_when_their_loss_triples() {
     let mut network = start_network(80, RadioConfig::default());
     (0..4).for_each(|index| network.radio.set_fault(network.now, PeerId(index), RadioFault::Degrade(Some(0.6))));
     network.run_for(5 * SECOND);
-    network
-}
-
-#[test]
-#[should_panic(expected = "bug 1591")]
-fn members_of_a_full_group_keep_up_when_their_loss_triples() {
-    let mut network = start_network_with_tripled_loss();
-    attribute_unordered_events("bug 1591", || assert_convergence(&mut network, 4 * SECOND));
-}
-
-/// Bounds bug 1591.
-#[test]
-fn members_whose_loss_triples_recover_without_a_sync() {
-    assert_convergence(&mut start_network_with_tripled_loss(), 5 * SECOND);
+    assert_convergence(&mut network, 4 * SECOND);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Dissemination under loss, outages and dishonest senders.
 
 mod adaptation;
+mod congestion;
 mod dishonest;
 mod network;
 mod relays;

@@ -28,7 +28,7 @@ const FLOODED: Channel = Channel {
 };
 const OVERDUE: Channel = Channel { first_unacknowledged_at: Some(Instant(0)), ..FLOODED };
 
-/// Runs a sender that uses every grant for 25 s. Returns its queue, and its fraction of `channel` in the last 20 s.
+/// Runs a sender that uses every grant for 35 s. Returns its queue, and its fraction of `channel` in the last 20 s.
 fn run_sender(channel: Channel) -> (TransportQueue, f64) {
     let Channel { first_unacknowledged_at, .. } = channel;
     let (mut queue, mut sent_count) = (TransportQueue::new(Instant(0)), 0);
@@ -37,7 +37,7 @@ fn run_sender(channel: Channel) -> (TransportQueue, f64) {
         timeout: TIMEOUT,
         ..Default::default()
     });
-    for step in 1..=25_000 {
+    for step in 1..=35_000 {
         let now = Instant(step * 1000);
         queue.record_sibling_airtime(0.001 * channel.sibling_share);
         for peer in 0..HONEST_COUNT + channel.flooder_count {
@@ -52,7 +52,7 @@ fn run_sender(channel: Channel) -> (TransportQueue, f64) {
         }
         if queue.get_idle_time() <= now + Duration::from_millis(20) {
             queue.record_sent(now, AIRTIME_S);
-            sent_count += u32::from(step > 5000);
+            sent_count += u32::from(step > 15_000);
         }
     }
     (queue, f64::from(sent_count) * AIRTIME_S / 20.0)
@@ -113,4 +113,21 @@ fn citation_removes_the_datagrams_before_the_cited_turn() {
     assert!(queue.get_idle_time() > turn_at + Duration::from_millis(100));
     queue.set_acknowledgements(TurnAcknowledgements { last_cited_at: turn_at, ..Default::default() });
     assert_eq!(queue.own_backlog_s, 0.002);
+}
+
+#[test]
+fn only_a_sender_with_timely_acknowledgements_and_no_flooder_exceeds_the_estimate() {
+    let (mut queue, _) = run_sender(FLOODED);
+    assert!(queue.own_backlog_s > PROBING_BACKLOG_S - AIRTIME_S);
+    queue.has_flooders = true;
+    assert!(queue.get_idle_time() > queue.updated_at + Duration::from_millis(70));
+
+    let (mut queue, _) = run_sender(OVERDUE);
+    assert!(queue.own_backlog_s < 2.0 * AIRTIME_S);
+    queue.set_acknowledgements(TurnAcknowledgements::default());
+    for (elapsed_s, is_delayed) in [(MAX_PROBING_BACKOFF_S - 1.0, true), (2.0, false)] {
+        let now = queue.updated_at + Duration::from_secs_f64(elapsed_s);
+        queue.record_sent(now, AIRTIME_S);
+        assert_eq!(queue.get_idle_time() > now, is_delayed);
+    }
 }
