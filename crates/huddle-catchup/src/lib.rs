@@ -3,10 +3,12 @@
 //! [`CatchUp`] fetches a neighbor's checkpoint and journal, then the member's own missed records, and then the
 //! remainder of the log and the certificates in spare airtime. `docs/protocol/catch-up.md` specifies the protocol.
 
+mod base;
 mod catch_up;
 mod client;
 mod compression;
 mod context;
+mod delta;
 mod dictionary;
 mod journal;
 mod round_trip;

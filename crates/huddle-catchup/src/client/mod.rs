@@ -2,6 +2,7 @@
 
 mod assembly;
 mod backfill;
+mod base;
 mod exchange;
 mod history;
 mod proofs;

@@ -2,5 +2,6 @@
 
 mod dishonest;
 mod honest;
+mod large_snapshot;
 mod network;
 mod sales;
