@@ -8,7 +8,7 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::RosterProof;
+use crate::{RosterPage, RosterProof};
 
 /// The longest time for which a voter collects answers for one share.
 pub const MAX_SHARE_INTERVAL: Duration = Duration::from_millis(300);
@@ -76,6 +76,8 @@ pub enum Frame {
     Redirect(Box<huddle_types::StallCode>),
     /// A sealed invite to that stall, for one of the other staff: see [`crate::Standby::send_invite`].
     Invite(Vec<u8>),
+    /// A part of a roster's proof that [`Self::Open`] cannot hold. Release 0.5.0 ignores it.
+    RosterPage(RosterPage),
 }
 
 /// How a query names its session.

@@ -8,12 +8,14 @@ pub mod frame;
 mod inquiry;
 mod presence;
 mod roster;
+mod roster_pages;
 mod seal;
 mod standby;
 mod visit;
 
 pub use presence::{PRESENCE_TIMEOUT, StallState};
 pub use roster::{RosterLink, RosterProof, TrustedRoster};
+pub use roster_pages::RosterPage;
 pub use seal::{Session, StallSecret};
 pub use standby::{Standby, StandbyConfig, StandbyOutput, TillState};
 pub use visit::{Output, Visit, VisitConfig, VisitError};

@@ -215,7 +215,7 @@ impl Standby {
             }
             Ok(_) if self.rank.is_none() => {}
             Ok(Frame::Query { session, ciphertext }) => self.handle_query(now, peer, session, &ciphertext),
-            Ok(Frame::Redirect(_) | Frame::Share(_)) | Err(_) => {}
+            Ok(Frame::Redirect(_) | Frame::RosterPage(_) | Frame::Share(_)) | Err(_) => {}
         }
     }
 

@@ -19,6 +19,7 @@ use crate::frame::{Frame, Nonce, Open, Part, Query, Service, SourceQuery, Subjec
 use crate::inquiry::{Inquiry, Question};
 use crate::presence::{PRESENCE_TIMEOUT, Presence, StallState};
 use crate::roster::{RosterProof, TrustedRoster};
+use crate::roster_pages::PartialProofs;
 use crate::seal::Session;
 
 /// Just exceeds the round trip of a radio with 70 ms of latency. An earlier retry would double the answers.
@@ -144,6 +145,7 @@ pub struct Visit {
     /// When the last answer came, or the oldest inquiry began if that is later.
     answered_at: Instant,
     roster: Option<TrustedRoster>,
+    partial_proofs: PartialProofs,
     revocations: Vec<TicketRevocation>,
     /// The tickets whose revocations are or were in `revocations`.
     revoked_keys: BTreeSet<PublicKey>,
@@ -178,6 +180,7 @@ impl Visit {
             session: session.ok_or(VisitError::InvalidCode)?,
             link: CustomerLink::new(&group, max_payload_bytes, rng.random())?,
             roster: TrustedRoster::select_initial(&code, roster),
+            partial_proofs: PartialProofs::default(),
             query_count: 0,
             queried_at: Instant::default(),
             answered_at: Instant::default(),
@@ -345,6 +348,9 @@ impl Visit {
                     roster.into_iter().for_each(|proof| self.handle_roster_proof(proof));
                     let open = ciphertexts.iter().rev().find_map(|ciphertext| self.session.unseal_open(ciphertext));
                     open.into_iter().for_each(|open| self.handle_open(now, peer, open));
+                }
+                Ok(Frame::RosterPage(page)) if !self.is_idle() => {
+                    self.partial_proofs.insert_page(page).into_iter().for_each(|proof| self.handle_roster_proof(proof));
                 }
                 Ok(Frame::Redirect(code)) => self.handle_redirect(now, code),
                 Ok(Frame::Share(share)) => self.handle_share(now, peer, &share),

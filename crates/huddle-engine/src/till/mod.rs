@@ -135,6 +135,10 @@ impl Till {
                 self.opens.record_overheard_proof(context.now, proof);
                 return Ok(Vec::new());
             }
+            Ok(Frame::RosterPage(_)) if self.is_broadcast => {
+                self.opens.record_overheard_page(context.now);
+                return Ok(Vec::new());
+            }
             _ => return Ok(Vec::new()),
         };
         let Some((session, query)) = self.secret.unseal_query(session, &ciphertext) else { return Ok(Vec::new()) };

@@ -140,7 +140,6 @@ fn staff_receipt_of_a_sale_verifies_before_and_after_a_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "bug 2602")]
 fn printed_code_pays_after_fifty_changes_of_staff() {
     let mut stall = Stall::open(4);
     stall.complete_purchase(0, 450);
