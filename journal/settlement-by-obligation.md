@@ -42,7 +42,7 @@ A founder can spend takings that top-ups paid, also after a batch has paid them.
 | --- | --- |
 | Deduct the founder's overpayment from the members that have received anything | Wrong (2810, 2811): a state does not show who paid whom or why the takings fell, so a bystander bore it. |
 | Pay only the locked ticket value until the close | Exact, but it changes honest stalls' nightly payments. The three-day load found one of 77.41 instead of 81.66, in one of two runs. I had misread that load as having no such stall. |
-| **Record the founder's spent total and each member's received total, and deduct only what their growth proves** | Chosen. If members have also paid each other since that batch, or release 0.5.0 wrote it, the rest is only reported as overpaid. |
+| **Record the founder's spent total and each member's received total, and deduct only what their growth proves** | Chosen. If members have also paid each other since that batch, or release 0.5.0 wrote it, the rest needs [the founder's transfers](founder-transfers.md). |
 
 Where ticket holders vote, spending the takings is the group's purpose, so there the payment waits for the close.
 

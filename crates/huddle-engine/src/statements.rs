@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use huddle_ledger::{Clearing, GroupDebts, Ledger, Payment, Proof, Receipt, Statement, Tail, merkle};
+use huddle_ledger::{Clearing, FounderTransfer, GroupDebts, Ledger, Payment, Proof, Receipt, Statement, Tail, merkle};
 use huddle_store::{Direction, Result as StoreResult, Store, StoreError, Table};
 use huddle_types::{
     AccountId, ArchivedAccount, EventId, EventRef, Genesis, Height, LogRecord, Position, RecordBody, Verifier,
@@ -64,6 +64,28 @@ impl<'a> StatementBuilder<'a> {
         Ok(missing_count as u64)
     }
 
+    /// Lists the founder's transfers, if settlement needs them and the store has each with its proof.
+    fn list_founder_transfers(&self) -> StoreResult<Vec<FounderTransfer>> {
+        let (ledger, store) = (self.node.ledger, self.node.store);
+        let founder = ledger.get_account(AccountId(0)).filter(|_| FounderTransfer::is_needed(ledger.genesis()));
+        let (mut unlisted_total, log_length) =
+            (founder.map_or(0, |account| account.spent_total), ledger.log().length());
+        let (mut transfers, mut end) = (Vec::new(), log_length);
+        while unlisted_total > 0 {
+            let records = store.read_held_records(0..end, Direction::Descending, PageQuery::MAX_LIMIT)?;
+            let Some(&(first_position, _)) = records.last() else { return Ok(Vec::new()) };
+            end = first_position;
+            for (position, record) in records {
+                let Some(amount) = FounderTransfer::find_amount(&record) else { continue };
+                let Some(proof) = store.build_inclusion_proof(position, log_length)? else { return Ok(Vec::new()) };
+                unlisted_total = unlisted_total.saturating_sub(amount);
+                transfers.push(FounderTransfer { position, record, proof });
+            }
+        }
+        transfers.reverse();
+        Ok(transfers)
+    }
+
     pub fn build_statement_view(&mut self, has_sales: bool) -> Result<StatementView> {
         let log_length = self.node.ledger.log().length();
         let archived_accounts = self.node.store.list_archived_accounts()?;
@@ -71,6 +93,7 @@ impl<'a> StatementBuilder<'a> {
         if has_sales {
             statement = statement.with_sales_index(self.node.ledger.sales());
             missing_sale_count = self.add_sale_requests(&mut statement)?;
+            statement = statement.with_founder_transfers(self.list_founder_transfers()?);
         }
         let has_debts = self.node.ledger.genesis().get_takings_account().is_none() || self.node.ledger.has_expenses();
         let mut debts = has_debts.then(|| GroupDebts::from_ledger(self.node.ledger, &archived_accounts));

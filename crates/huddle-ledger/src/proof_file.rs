@@ -66,6 +66,9 @@ struct Envelope<P> {
     /// See [`Statement::countersign_known_stalls`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     countersignature: Option<Signature>,
+    /// See [`Statement::with_founder_transfers`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    founder_transfers: Vec<crate::FounderTransfer>,
 }
 
 /// Why a proof is refused.
@@ -105,7 +108,10 @@ pub enum ProofError {
 impl Proof {
     /// Returns the content of the proof's file.
     pub fn to_json(&self) -> String {
-        let known_stalls = if let Self::Statement(statement) = self { statement.known_stalls.clone() } else { None };
+        let (known_stalls, founder_transfers) = match self {
+            Self::Statement(statement) => (statement.known_stalls.clone(), statement.founder_transfers.clone()),
+            _ => Default::default(),
+        };
         serde_json::to_string(&Envelope {
             version: VERSION,
             proof: self,
@@ -113,6 +119,7 @@ impl Proof {
             log_suffix: None,
             countersignature: known_stalls.as_ref().and_then(|each| each.countersignature),
             known_stalls,
+            founder_transfers,
         })
         .expect("every map key is a number")
     }
@@ -181,6 +188,7 @@ fn verify_content(
         Proof::Statement(mut statement) => {
             statement.is_ticket_evidence = envelope.is_ticket_evidence && !statement.is_closed;
             statement.known_stalls = envelope.known_stalls;
+            statement.founder_transfers = envelope.founder_transfers;
             statement.known_stalls.iter_mut().for_each(|each| each.countersignature = envelope.countersignature);
             let mut verified = statement.verify(verifier)?;
             if let Some(log_suffix) = envelope.log_suffix {

@@ -112,7 +112,8 @@ impl TestGroup {
         self.certify_checkpoint();
         let mut statement = self.export_statement().with_sales_index(self.ledger.sales());
         statement.add_sale_requests(&self.log[(positions.start_bound().cloned(), positions.end_bound().cloned())]);
-        statement
+        let has_transfers = crate::FounderTransfer::is_needed(self.ledger.genesis());
+        statement.with_founder_transfers(if has_transfers { self.list_founder_transfers() } else { Vec::new() })
     }
 
     /// Returns the receipt in which every voter gives `request` this `result`, whatever the ledger says.

@@ -52,6 +52,9 @@ pub struct Statement {
     /// A file holds them outside the statement, so that a receipt or a proof of a conflict does not repeat them.
     #[serde(skip)]
     pub(crate) known_stalls: Option<KnownStalls>,
+    /// A file holds them outside the statement too.
+    #[serde(skip)]
+    pub(crate) founder_transfers: Vec<crate::FounderTransfer>,
 }
 
 fn select_archived<'a>(state: &State, candidates: impl IntoIterator<Item = &'a ArchivedAccount>) -> ArchivedAccounts {
@@ -83,6 +86,7 @@ impl Statement {
             exporter: None,
             is_ticket_evidence: false,
             known_stalls: None,
+            founder_transfers: Vec::new(),
         }
     }
 
@@ -211,6 +215,7 @@ impl Statement {
             is_receipt: false,
         };
         verified.check_conservation()?;
+        verified.check_founder_transfers()?;
         let is_funded = |account: &&Account| !account.deposits.is_empty() || !account.draws.is_empty();
         let is_forgeable =
             verified.genesis().issuer.has_small_order() && verified.list_accounts().iter().any(is_funded);

@@ -295,6 +295,16 @@ impl TestGroup {
         merkle::build_proof_from_leaves(position, &leaves)
     }
 
+    /// Lists the founder's transfers with their proofs in the whole log.
+    pub fn list_founder_transfers(&self) -> Vec<crate::FounderTransfer> {
+        let records = (0..).zip(&self.log).filter(|(_, record)| crate::FounderTransfer::find_amount(record).is_some());
+        let build_transfer = |(position, record): (u64, &LogRecord)| {
+            let proof = self.build_proof(position, self.log.len() as u64).unwrap();
+            crate::FounderTransfer { position, record: record.clone(), proof }
+        };
+        records.map(build_transfer).collect()
+    }
+
     /// Returns the receipt for `position`, which the latest certificate must cover.
     pub fn export_receipt(&self, position: u64) -> Receipt {
         let proof = self.build_proof(position, self.certificates.last().unwrap().checkpoint.log_length).unwrap();

@@ -35,6 +35,9 @@ pub struct StaleSource {
     /// The names of the vendor's other staff devices that have not answered, by key.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub unanswered_devices: BTreeMap<PublicKey, Name>,
+    /// Those of the founders and other devices whose only answers lack the countersignature, as those of release 0.5.0 do.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub outdated_devices: BTreeSet<PublicKey>,
 }
 
 /// What a vendor has not answered: see the fields of [`StaleSource`].
@@ -42,6 +45,7 @@ pub struct StaleSource {
 struct MissingAnswers {
     stalls: Vec<GroupId>,
     devices: BTreeMap<PublicKey, Name>,
+    outdated_devices: BTreeSet<PublicKey>,
 }
 
 /// What a [`StaleSource`] is.
@@ -72,7 +76,14 @@ impl fmt::Display for StaleSource {
                         formatter,
                         "; the staff device \"{name}\" has not answered (collect its statement, or pass --lost-device {key} if it cannot save one)"
                     )
-                })
+                })?;
+                match self.outdated_devices.len() {
+                    0 => Ok(()),
+                    count => write!(
+                        formatter,
+                        "; but {count} of those devices answered without their own signature, as release 0.5.0 does: upgrade Huddle there, and collect again"
+                    ),
+                }
             }
         }
     }
@@ -211,6 +222,12 @@ impl Coverage<'_> {
                 missing.devices.insert(key, name);
             }
         }
+        let is_unanswered = |key: &PublicKey| {
+            missing.devices.contains_key(key)
+                || last_stalls.iter().any(|(group, founder)| founder == key && missing.stalls.contains(group))
+        };
+        let exporters = copies.iter().filter(|copy| self.is_answer(copy)).filter_map(|copy| copy.get_exporter());
+        missing.outdated_devices = exporters.filter(is_unanswered).collect();
         // Staff who have outlived a lost till may have reopened its stall.
         let is_lost = |key: PublicKey| lost_devices.contains(&key) || self.terms.lost_devices.contains(&key);
         let has_other_staff = (copies.iter().filter(|copy| copy.get_known_stalls().is_some()))
@@ -263,6 +280,7 @@ impl Coverage<'_> {
                 known_until_ms: export.map_or(0, |(_, exported_at_ms)| exported_at_ms),
                 unanswered_stalls: missing.stalls,
                 unanswered_devices: missing.devices,
+                outdated_devices: missing.outdated_devices,
             }));
         }
         self.assign_unnamed_stall(settlement);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::{Clearing, GroupDebts, Payment, VerifiedStatement};
+use huddle_ledger::{Clearing, FounderPayment, GroupDebts, Payment, VerifiedStatement};
 use huddle_types::{
     Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Party, Position, PublicKey,
     RecordBody, TimestampMs,
@@ -33,6 +33,9 @@ pub struct GroupSettlement {
     /// See [`huddle_types::Genesis::restricts_ticket_value`].
     #[serde(skip)]
     pub restricts_ticket_value: bool,
+    /// All that account 0 has paid to others, if a file proves it.
+    #[serde(skip)]
+    pub founder_payments: Option<Vec<FounderPayment>>,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -143,7 +146,12 @@ impl GroupSettlement {
     }
 
     /// Settles `statement`, except for the disputed value.
-    pub(crate) fn compute_payouts(statement: &VerifiedStatement, findings: &Findings, terms: &Terms) -> GroupPayouts {
+    pub(crate) fn compute_payouts(
+        statement: &VerifiedStatement,
+        founder_payments: Option<Vec<FounderPayment>>,
+        findings: &Findings,
+        terms: &Terms,
+    ) -> GroupPayouts {
         let (genesis, certified) = (statement.genesis(), statement.list_accounts());
         let changes = sum_balance_changes(statement.uncertified_records());
         let clearing =
@@ -194,6 +202,7 @@ impl GroupSettlement {
             is_closed: statement.is_closed(),
             log_length: statement.log().length(),
             restricts_ticket_value: genesis.restricts_ticket_value(),
+            founder_payments,
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,

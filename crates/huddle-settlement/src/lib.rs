@@ -178,7 +178,7 @@ fn settle_groups(
     coverage.report_stalls(&copies_by_group, &mut settlement);
     coverage.report_vendors(&copies_by_group, &mut settlement);
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
-    let (mut selected, mut sale_charge_backs) = (Vec::new(), BTreeMap::new());
+    let (mut selected, mut sale_charge_backs, mut founder_payments) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let mut top_ups = top_ups::TopUpBook::new(terms);
     for (group, copies) in copies_by_group {
         let mut evidence = GroupEvidence::from_copies(&copies);
@@ -186,6 +186,7 @@ fn settle_groups(
         let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
         selection.statement.discard_sales();
+        founder_payments.extend(selection.founder_payments.take().map(|payments| (group, payments)));
         let name = selection.statement.genesis().name.clone();
         books.add_sale_draws(&selection.statement);
         sale_charge_backs.insert(group, selection.unpaid_sales.charged_back);
@@ -212,6 +213,7 @@ fn settle_groups(
                     known_until_ms,
                     unanswered_stalls: Vec::new(),
                     unanswered_devices: BTreeMap::new(),
+                    outdated_devices: BTreeSet::new(),
                 }));
             }
             evidence.add_selection(&mut selection, is_accepted, is_funded);
@@ -230,7 +232,8 @@ fn settle_groups(
     selected.sort_by_key(|statement| statement.genesis().created_ms);
     let mut payouts_by_claimant: BTreeMap<Claimant, Vec<_>> = BTreeMap::new();
     for statement in &selected {
-        let payouts = GroupSettlement::compute_payouts(statement, &findings, terms);
+        let payouts =
+            GroupSettlement::compute_payouts(statement, founder_payments.remove(statement.group()), &findings, terms);
         payouts_by_claimant.entry(get_claimant(statement.group())).or_default().push(payouts);
     }
     for (claimant, mut payouts) in payouts_by_claimant {

@@ -94,6 +94,8 @@ pub(crate) struct Selection {
     pub unpaid_sales: UnpaidSales,
     /// See [`SaleBook::list_applied_ids`].
     pub applied_sales: Vec<SaleId>,
+    /// See [`VerifiedStatement::list_founder_payments`]. It is `None` if the group has several histories.
+    pub founder_payments: Option<Vec<huddle_ledger::FounderPayment>>,
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -158,8 +160,18 @@ impl Selection {
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
             let stale_since_ms = find_stale_time(std::slice::from_ref(&latest), is_final);
+            let mut same_logs = std::iter::once(&latest).chain(&copies).filter(|copy| copy.log() == latest.log());
+            let founder_payments = same_logs.find_map(VerifiedStatement::list_founder_payments);
             let statement = latest.add_earlier_accounts(&copies);
-            return Self { statement, reasons, missing_credentials, stale_since_ms, unpaid_sales, applied_sales };
+            return Self {
+                statement,
+                reasons,
+                missing_credentials,
+                stale_since_ms,
+                unpaid_sales,
+                applied_sales,
+                founder_payments,
+            };
         };
         copies.push(latest.clone());
         // Debts between members have no signed total that could be shared out.
@@ -185,6 +197,7 @@ impl Selection {
             stale_since_ms: find_stale_time(&heads, is_final),
             unpaid_sales,
             applied_sales,
+            founder_payments: None,
         }
     }
 

@@ -32,6 +32,26 @@ async fn till_cannot_answer_for_other_staff() {
     event.run_final_payout("").await.expect_text(0);
 }
 
+/// Bug 2932. Release 0.5.0 writes no countersignature.
+#[tokio::test]
+async fn staff_whose_answers_lack_the_countersignature_are_told_to_upgrade() {
+    let event = Event::create().await;
+    let mut stall = event.open_stall("Tacos", 0);
+    let staff = stall.join_by_invite();
+    event.block_ticket(&mut stall, 0);
+    dissolve_stall(&mut stall);
+    let statement = stall.export_sales_statement(..);
+    for id in [FOUNDER, staff] {
+        let mut answer: Value = event.build_answer(&stall, statement.clone(), id).parse().unwrap();
+        answer.as_object_mut().unwrap().remove("countersignature").unwrap();
+        event.save_file(&id.0.to_string(), answer.to_string());
+    }
+    let reissue_message = get_error_message(event.run_reissue("").await, "stale_statement");
+    for text in [event.run_final_payout("").await.expect_text(3), reissue_message] {
+        assert!(text.contains("2 of those devices") && text.contains("upgrade"), "{text}");
+    }
+}
+
 /// Bug 2205.
 #[tokio::test]
 async fn former_till_must_answer_a_reissue_also_if_its_stall_is_lost() {

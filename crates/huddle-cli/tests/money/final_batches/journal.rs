@@ -92,6 +92,44 @@ async fn only_the_unspent_top_up_of_a_founder_bears_no_commission() {
     }
 }
 
+/// Bug 2930.
+#[tokio::test]
+async fn refunds_do_not_count_as_the_founders_spending() {
+    // An account lists only its latest 32 refunds, and those include the refunds of other members.
+    for (refund_count, is_refunded_by_founder, spent, expected) in
+        [(1, true, 0, 5900), (40, true, 0, 5900), (1, false, 3000, 2900)]
+    {
+        let event = Event::create().await;
+        event.close_listed_stall();
+        let mut stall = event.found_stall(1, false);
+        let [customer, staff] = [(); 2].map(|()| stall.join_by_invite());
+        let top_ups = [(FOUNDER, 5000), (customer, 9000)].map(|(id, amount)| event.issue_top_up(&stall, id, amount));
+        event.write_list("top-ups.csv", "top_up", &top_ups);
+        for (id, top_up) in [FOUNDER, customer].into_iter().zip(top_ups) {
+            stall.submit_operation(id, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+        }
+        stall.submit_operation(customer, Operation::new_transfer(staff, 4000)).unwrap();
+        stall.submit_operation(customer, Operation::new_transfer(FOUNDER, 1000)).unwrap();
+        let refunder = if is_refunded_by_founder { FOUNDER } else { staff };
+        for _ in 0..refund_count {
+            let position = stall.log.len() as u64;
+            stall.submit_operation(customer, Operation::new_transfer(refunder, 3000)).unwrap();
+            stall.certify_checkpoint();
+            let proof = stall.build_proof(position, stall.ledger.get_checkpointed_length());
+            let original = (position, &stall.log[position as usize], proof);
+            let refund = stall.ledger.prepare_refund(refunder, original, None, Default::default(), []).unwrap();
+            stall.submit_operation(refunder, refund).unwrap();
+        }
+        if spent > 0 {
+            stall.submit_operation(FOUNDER, Operation::new_transfer(staff, spent)).unwrap();
+        }
+        event.write_list("stalls.csv", "group", [stall.ledger.group()]);
+        event.close_stall("bar", &mut stall);
+        event.run_final_payout("--stalls stalls.csv --commission 10").await.expect_text(0);
+        assert_eq!(event.sum_payments(get_key(FOUNDER)), expected, "{refund_count} refunds by {refunder:?}");
+    }
+}
+
 /// Bug 2212.
 #[tokio::test]
 async fn strangers_group_does_not_stop_the_payouts_when_it_takes_a_ticket_or_disappears() {
@@ -197,9 +235,8 @@ async fn run_without_a_new_batch_names_a_refused_file() {
     assert!(text.contains("Nothing new to pay") && text.contains("REFUSED"), "{text}");
 }
 
-/// The totals are the same if the founder pays the bystander, and the customer pays the recipient.
+/// Bug 2741. The totals are the same if the founder pays the bystander, and the customer pays the recipient.
 #[tokio::test]
-#[should_panic(expected = "bug 2741")]
 async fn spent_takings_are_paid_once_although_members_have_paid_each_other() {
     let event = Event::create().await;
     event.close_listed_stall();
@@ -210,6 +247,7 @@ async fn spent_takings_are_paid_once_although_members_have_paid_each_other() {
     stall.submit_operation(AccountId(1), Operation::new_transfer(bystander, 500)).unwrap();
     stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 500)).unwrap();
     event.close_stall("bar", &mut stall);
-    assert!(event.run_final_payout("--stalls stalls.csv").await.expect_text(0).contains("OVERPAID stall"));
-    assert_eq!(event.sum_rows(|_| true), 12_000, "bug 2741: the spent takings are paid twice");
+    assert!(event.run_final_payout("--stalls stalls.csv").await.expect_text(0).contains("NOT PAID"));
+    assert_eq!(event.sum_rows(|_| true), 12_000);
+    assert_eq!([FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id))), [1500, 500, 0]);
 }

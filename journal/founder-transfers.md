@@ -1,0 +1,27 @@
+# The founder's transfers in a statement
+
+## Problem
+
+A founder without a vendor identity can spend takings that top-ups paid. Settlement needs to know how much it has spent, for the commission, and whom it has paid since a batch.
+It inferred both from the accounts' totals, and four patches each left a wrong amount (2644, 2650, 2810, 2811; then 2741 and 2930). Two different logs have the same totals, so no formula is exact.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Pay top-up takings only at the close | Exact, but it lowers honest stalls' nightly payments, and does not fix the commission. |
+| Withhold from every possible recipient | A bystander bears it, as in 2810. |
+| A total per payee in the state | A new ledger rule. |
+| The whole log in the file | Its size follows the sales, although few founders spend anything. |
+| **The founder's applied transfers, each with a Merkle proof** | Chosen. |
+
+The list is outside the signed statement, where release 0.5.0 ignores it. It needs no signature: each record is proven, and the list is whole exactly if it sums to the founder's
+spent total, so it includes the refunds. A founder that strips it gets the estimate from the totals, unless another copy of that log has it.
+
+## Cost
+
+An export of such a stall reads its log backwards until the transfers sum to that total. A founder that has spent nothing adds no read and no byte.
+
+## Evidence
+
+On real processes, before and after: the recipient of 2741 got 5.00 and 0.00, and a founder with 40 refunds 54.00 and 59.00.
