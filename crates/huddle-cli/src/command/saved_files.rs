@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use huddle_ledger::{HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file};
-use huddle_types::{Hash, MemoizingVerifier};
+use huddle_types::{Hash, MemoizingVerifier, PublicKey};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -155,18 +155,41 @@ impl ExportedEntry {
     }
 }
 
-/// The column names of an export, which are `None` for JSON, and the fields of its entries by position.
-type Export = (Option<csv::StringRecord>, BTreeMap<u64, [Option<String>; 5]>);
+struct ExportRow {
+    fields: [Option<String>; 5],
+    /// The CSV columns with a value that every later export has too, or with a user's note.
+    filled_columns: BTreeSet<usize>,
+}
+
+/// The column names of an export, which are `None` for JSON, and its entries by position.
+type Export = (Option<csv::StringRecord>, BTreeMap<u64, ExportRow>);
+
+/// Omits the name and the key of each account that has a key, because the node may no longer know an archived one.
+fn list_filled_columns(header: &csv::StringRecord, record: &csv::StringRecord) -> BTreeSet<usize> {
+    let is_label = |name: &str| {
+        let key_column = format!("{}_key", name.trim_end_matches("_key"));
+        header.iter().zip(record).any(|(name, cell)| name == key_column && cell.parse::<PublicKey>().is_ok())
+    };
+    (0..record.len()).filter(|&index| !record[index].is_empty() && !is_label(&header[index])).collect()
+}
 
 fn read_export(path: &Path) -> Result<Export> {
     let reader = BufReader::new(File::open(path)?);
-    let (header, entries): (_, Vec<ExportedEntry>) = if has_prefix(path, &[CSV_EXPORT_PREFIX])? {
-        let mut reader = csv::Reader::from_reader(reader);
-        (Some(reader.headers()?.clone()), reader.deserialize().collect::<Result<_, _>>()?)
-    } else {
-        (None, serde_json::from_reader(reader)?)
+    let build_row = |entry: ExportedEntry, filled_columns| {
+        let (position, fields) = entry.into_fields();
+        (position, ExportRow { fields, filled_columns })
     };
-    Ok((header, entries.into_iter().map(ExportedEntry::into_fields).collect()))
+    if !has_prefix(path, &[CSV_EXPORT_PREFIX])? {
+        let entries: Vec<ExportedEntry> = serde_json::from_reader(reader)?;
+        return Ok((None, entries.into_iter().map(|entry| build_row(entry, BTreeSet::new())).collect()));
+    }
+    let mut reader = csv::Reader::from_reader(reader);
+    let (header, mut rows) = (reader.headers()?.clone(), BTreeMap::new());
+    for record in reader.records() {
+        let record = record?;
+        rows.extend([build_row(record.deserialize(Some(&header))?, list_filled_columns(&header, &record))]);
+    }
+    Ok((Some(header), rows))
 }
 
 /// Returns whether the content of `path` is the start of that of `new_path`.
@@ -180,15 +203,17 @@ fn is_start_of(path: &Path, new_path: &Path) -> Result<bool> {
     Ok(true)
 }
 
-/// Returns whether `new` is in the format of `old`, and has each of its columns and entries.
+/// Returns whether `new` is in the format of `old`, and has each of its columns, entries and filled cells.
 fn covers_export((new_header, new_entries): &Export, (old_header, old_entries): &Export) -> bool {
     let has_columns = match (new_header, old_header) {
         (Some(new), Some(old)) => old.iter().eq(new.iter().take(old.len())),
         (new, old) => new == old,
     };
     let is_same = |(old, new): (&Option<String>, &Option<String>)| old.is_none() || new.is_none() || old == new;
-    let has_entry = |(position, old): (_, &[_; 5])| {
-        new_entries.get(position).is_some_and(|new: &[_; 5]| old.iter().zip(new).all(is_same))
+    let has_entry = |(position, old): (_, &ExportRow)| {
+        new_entries.get(position).is_some_and(|new: &ExportRow| {
+            old.fields.iter().zip(&new.fields).all(is_same) && old.filled_columns.is_subset(&new.filled_columns)
+        })
     };
     has_columns && old_entries.iter().all(has_entry)
 }

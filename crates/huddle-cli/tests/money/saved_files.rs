@@ -187,6 +187,28 @@ async fn export_keeps_an_edited_export_and_that_of_a_similar_group() {
     }
 }
 
+/// Bug 2933.
+#[tokio::test]
+async fn export_keeps_notes_that_were_typed_into_empty_cells() {
+    let (operator, network) = (Operator::create().await, crate::common::Network::start().await);
+    let [ann] = network.form_group(["Ann"]).await;
+    ann.run_line("deposit 5").await;
+    let line = format!("export --format csv --output {}", operator.get_path("csv").display());
+    ann.run_line(&line).await;
+    let export = std::fs::read_to_string(operator.get_path("csv")).unwrap();
+    let (start, last_row) = export.trim_end().rsplit_once('\n').unwrap();
+    let cells = Vec::from_iter(last_row.split(','));
+    assert_eq!(cells[12], "", "the memo is not empty");
+    for index in (0..cells.len()).filter(|&index| cells[index].is_empty()) {
+        let mut edited = cells.clone();
+        edited[index] = "note";
+        operator.write_file("csv", format!("{start}\n{}\n", edited.join(",")));
+        assert_eq!(ann.expect_rejection(&line).await, "file_exists", "column {index}");
+    }
+    ann.run_line("deposit 1").await;
+    assert_is_kept(&operator, "csv", ann.run_line(&line)).await;
+}
+
 #[tokio::test]
 async fn wide_row_costs_no_memory_for_later_rows_and_is_refused_below_the_header() {
     let operator = Operator::create().await;
