@@ -49,6 +49,17 @@ It decided per pair of purchases: A was "replaced" once any retry was signed, an
 that in nine ways (bugs 2850 to 2858), although 597 orders under load, 26 of them charged twice, were all reported. The rules now read the order: an attempt is signed
 or sent only while none is paid and none is unanswered at its stall, and an order is listed while its net charges exceed its amount.
 
+## When a paid order ends
+
+A left purchase can be answered just before its retry, so a paid order refuses one more purchase of its amount (2850). That also refused real purchases (2911 to 2913).
+
+| Option | Result |
+| --- | --- |
+| The client names the retried id | `leave` and `buy` name none, and would charge twice again. |
+| End the order once a client has read its result | The wallet reads in the background, so the customer may not have seen it. |
+| End it with any later purchase at the vendor | That purchase is often what fetches the result, and the retry follows it. |
+| **End it with a whole refund, the window, or a paid order that was submitted after the result was stored** | Chosen. A retry of another left order does not count. |
+
 ## Evidence
 
 `scenarios/orders.rs` crashes the till at each sync of a purchase, and cuts it off at 24 random times, half of them at 20% loss. Before the change the first excess

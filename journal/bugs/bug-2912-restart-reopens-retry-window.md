@@ -1,6 +1,8 @@
-# Bug 2912: a restart opens the retry window again
+# Bug 2912: a restart opened the retry window again
 
-- **Found by** the tester of the fixes to retries, a model, on real processes. It is open, with no test, and no fix has been tried.
-- **Steps.** A day after a purchase was left, the node restarts and learns that it is paid. The next of that amount is withdrawn. 0.5.0 sells.
-- **Cause,** by reading. `start_timeouts` sets an expired deadline to now, from which `get_submission_time` derives.
-- **Proposed fix.** Use the monotonic clock only for purchases of this run.
+- **Found by** the tester of the fixes to retries, a model, on real processes.
+- **Symptom.** A day after a purchase was left, the node restarted and learned that it was paid. The next of that amount was withdrawn.
+- **Cause.** The time of submission was derived from the deadline, which a restart sets to now once it has passed.
+- **Fix.** A record holds its monotonic time of submission, and has none after a restart.
+- **Test.** `restart_opens_no_new_retry_window`.
+- **Cost.** After a restart only the wall clock counts, so a forward step of ten minutes then unlinks a retry.

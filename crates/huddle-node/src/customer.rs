@@ -238,7 +238,7 @@ impl Customer {
     }
 
     /// Asks the stall if the purchase `id` would otherwise be refused or shown as withdrawn, although a refund
-    /// may cover it or another device of the key may have paid it. For a refund it also asks the vendor's other stalls.
+    /// may cover it or have ended the order that it retries, or another device of the key may have paid it. For a refund it also asks the vendor's other stalls.
     /// Returns until when to wait for [`Self::is_refreshing`] to show the end of that.
     pub fn refresh_before_purchase(
         &self,
@@ -258,8 +258,10 @@ impl Customer {
             }
         } else {
             let coverage = check_funds(context, code, group_id, order, false);
-            asks_other_stalls = !matches!(coverage, Ok(true)) && !list_stalls_to_refresh(context, code).is_empty();
+            let needs_refund = !matches!(coverage, Ok(true)) || is_late_retry(context, code, id, order);
+            asks_other_stalls = needs_refund && !list_stalls_to_refresh(context, code).is_empty();
             match coverage {
+                Ok(true) if needs_refund => None,
                 Ok(true) => return Ok(None),
                 _ if needs_foreign_result => {
                     Some(PurchaseRecord::new(id.clone(), 0, order.clone(), now, context.read_wall_clock()))
@@ -282,12 +284,13 @@ impl Customer {
         Ok(Some(deadline))
     }
 
-    /// Returns whether an answer that may give value back is due from the stall of `code`, or, while the funds do not cover
-    /// `order`, from another stall of its vendor.
-    pub fn is_refreshing(&self, context: &Context, code: &StallCode, order: &Order) -> bool {
+    /// Returns whether an answer that may give value back is due from the stall of `code`, or, while only a refund lets
+    /// the purchase `id` of `order` be signed, from another stall of its vendor.
+    pub fn is_refreshing(&self, context: &Context, code: &StallCode, id: &SubmissionId, order: &Order) -> bool {
         let (group_id, now) = (code.genesis.compute_group_id(), context.environment.read_monotonic());
-        let is_covered = matches!(check_funds(context, code, group_id, order, false), Ok(true));
-        let other_ids = if is_covered { Vec::new() } else { list_stalls_to_refresh(context, code) };
+        let is_signable = matches!(check_funds(context, code, group_id, order, false), Ok(true))
+            && !is_late_retry(context, code, id, order);
+        let other_ids = if is_signable { Vec::new() } else { list_stalls_to_refresh(context, code) };
         let state = self.state.lock();
         let mut exchanges = other_ids.iter().chain([&group_id]).filter_map(|id| state.exchanges.get(id));
         exchanges.any(|exchange| exchange.get_refresh_state(now).0)
@@ -456,6 +459,14 @@ impl Customer {
             may_lack_purchases: tables.is_key_imported(),
         })
     }
+}
+
+/// Returns whether the stored results would have a new purchase `id` of `order` withdrawn as the retry of a paid one.
+fn is_late_retry(context: &Context, code: &StallCode, id: &SubmissionId, order: &Order) -> bool {
+    let (now, now_ms) = (context.environment.read_monotonic(), context.read_wall_clock());
+    let customer = &context.store.lock_tables().customer;
+    let record = PurchaseRecord::new(id.clone(), customer.get_next_sequence(), order.clone(), now, now_ms);
+    customer.withdraw_late_retry(&code.genesis, &record).is_some()
 }
 
 /// Lists the other stalls of the vendor of `code` that may give value back.

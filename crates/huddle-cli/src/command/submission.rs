@@ -292,7 +292,7 @@ impl SubmitOptions {
     }
 
     /// Returns the `--id`, or else a random id that starts with `prefix`.
-    fn select_id(&self, prefix: &str) -> Result<SubmissionId, Error> {
+    pub fn select_id(&self, prefix: &str) -> Result<SubmissionId, Error> {
         self.id.clone().map_or_else(|| format!("{prefix}{}", hex::encode(rand::random::<[u8; 8]>())).parse(), Ok)
     }
 

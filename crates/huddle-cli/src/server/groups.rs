@@ -90,7 +90,7 @@ async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiR
         wait_for_engine_barrier(group, deadline).await?
     };
     // The account's entries lack the refunds of the purchases that the device has made without it.
-    if group.has_visit() { refresh_visit(group, deadline).await } else { Ok(()) }
+    if group.has_visit() && !group.is_voter() { refresh_visit(group, deadline).await } else { Ok(()) }
 }
 
 async fn wait_for_engine_barrier(group: &Group, deadline: Instant) -> ApiResult<()> {

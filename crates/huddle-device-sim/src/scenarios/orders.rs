@@ -235,6 +235,53 @@ fn retry_is_withdrawn_once_if_the_left_purchase_is_paid_before_it() {
     assert_eq!(shop.buy_with_printed_code("second-order", PRICE), "applied");
 }
 
+/// Bug 2911.
+#[test]
+fn purchase_is_no_retry_of_a_left_one_that_is_wholly_refunded() {
+    for is_answered_first in [true, false] {
+        let mut shop = Shop::open_with_stored_purchase();
+        shop.leave_stall();
+        if is_answered_first {
+            shop.bring_till_back();
+        }
+        let (group_id, position) = shop.list_sales(PRICE).into_keys().next().unwrap();
+        shop.refund_sale(TILL, group_id, position);
+        shop.world.set_partition(&[STANDBY], Some(2));
+        shop.world.set_partition(&[TILL], None);
+        assert_eq!(shop.buy_with_printed_code("next", PRICE), "applied", "{is_answered_first}");
+        assert_eq!(shop.list_sales(PRICE).len(), 1);
+    }
+}
+
+/// Bug 2912.
+#[test]
+fn restart_opens_no_new_retry_window() {
+    for (delay_s, expected) in [(60, "already_paid"), (700, "applied")] {
+        let mut shop = Shop::open_with_stored_purchase();
+        shop.leave_stall();
+        shop.advance_seconds(delay_s);
+        shop.world.restart_device(shop.customer);
+        shop.bring_till_back();
+        assert_eq!(shop.get_purchase("first").state, PurchaseState::Paid);
+        assert_eq!(shop.buy_with_printed_code("next", PRICE), expected);
+    }
+}
+
+/// Bug 2913.
+#[test]
+fn order_ends_with_a_purchase_that_follows_its_result() {
+    for (is_answered_first, expected) in [(true, "applied"), (false, "earlier_purchase_applied")] {
+        let mut shop = Shop::open_with_stored_purchase();
+        shop.leave_stall();
+        if is_answered_first {
+            shop.bring_till_back();
+        }
+        assert_eq!(shop.buy_with_printed_code("other", 100), "applied");
+        shop.bring_till_back();
+        assert_eq!(shop.buy(&shop.create_price_code(TILL, PRICE), "next", PRICE, NEW_ID), expected);
+    }
+}
+
 /// Bug 2851.
 #[test]
 fn id_of_a_retry_at_the_reopened_stall_does_not_pay_again_on_a_device_with_only_the_key() {
@@ -249,6 +296,25 @@ fn id_of_a_retry_at_the_reopened_stall_does_not_pay_again_on_a_device_with_only_
     shop.change_to_device_with_key();
     assert_eq!(shop.buy(&code, "retry", PRICE, PurchaseOptions::default()), "applied");
     assert_eq!(shop.list_sales(PRICE).len(), 1);
+}
+
+/// Bug 2851.
+#[test]
+fn generated_id_of_a_linked_retry_does_not_pay_again_on_a_device_with_only_the_key() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.interrupt_purchase("first", PRICE, NEW_ID);
+    shop.leave_stall();
+    let reopen = |node: &huddle_node::Node| {
+        node.reopen_stall(&node.get_group(shop.world.groups[STALL].id)?)?.create_customer_code()
+    };
+    let code = shop.world.run_on_node(STANDBY, reopen).into();
+    assert_eq!(shop.buy(&code, "new_retry", PRICE, NEW_ID), "applied");
+    assert_eq!(shop.buy(&code, "new_other", 100, NEW_ID), "applied");
+    shop.change_to_device_with_key();
+    assert_eq!(shop.buy(&code, "new_retry", PRICE, PurchaseOptions::default()), "ambiguous_id");
+    assert_eq!(shop.buy(&code, "new_other", 100, PurchaseOptions::default()), "applied");
+    assert_eq!(shop.buy(&code, "chosen", 200, PurchaseOptions::default()), "applied");
+    assert_eq!([PRICE, 100, 200].map(|amount| shop.list_sales(amount).len()), [1; 3]);
 }
 
 /// Bug 2852.

@@ -429,6 +429,7 @@ impl Exchange {
         };
         let is_unsignable = |record: &&PurchaseRecord| {
             state == StallState::Dissolved
+                || record.repeats_generated_id() && tables.is_key_imported()
                 || record.order.may_be_paid_elsewhere()
                     && (self.is_index_incomplete == Some(true) || is_unchecked_retry(record))
         };

@@ -3,6 +3,9 @@
 //! **The device never causes a second charge.** It signs or sends an attempt only while it knows of no paid attempt of that
 //! order, and has none unanswered at the same stall. If two stalls execute the order all the same, its attempts have one
 //! [`huddle_types::OrderKey`], by which the customer, the staff and the operator each find the pair.
+//!
+//! **An order that is paid refuses only its own retry.** It ends with that retry, with a refund of the whole amount, with the
+//! [retry window](RETRY_WINDOW), or with another order that the customer places at the vendor after the result is stored.
 
 use std::time::Duration;
 
@@ -10,28 +13,30 @@ use huddle_types::{Amount, Genesis, GroupId, Instant, PurchaseTag, Rejection, Ti
 
 use super::records::{Progress, PurchaseRecord};
 use super::tables::{CustomerTables, get_vendor};
+use crate::PurchaseOptions;
 
-/// A purchase of the same amount counts as a retry for this long, by the monotonic clock or by the wall clock.
+/// A purchase of the same amount counts as a retry for this long, by the wall clock or, within one run, by the monotonic clock.
 const RETRY_WINDOW: Duration = Duration::from_secs(600);
 /// How many of the device's latest purchases are searched for the paid attempt of a retry.
 const MAX_SEARCHED_COUNT: usize = 32;
 
 impl PurchaseRecord {
-    /// For a purchase of an earlier run, that is at most its timeout before this run's start.
-    fn get_submission_time(&self) -> Option<Instant> {
-        Some(self.deadline?.saturating_sub(Duration::from_secs(self.order.timeout_s.into())))
-    }
-
     /// Returns whether a purchase of `amount` at `now` or `now_ms` may be a retry of this one, which the customer has left.
     fn may_be_retried_by(&self, amount: Amount, now: Option<Instant>, now_ms: TimestampMs) -> bool {
         let is_recent = Duration::from_millis(now_ms.saturating_sub(self.submitted_ms)) <= RETRY_WINDOW
-            || now.zip(self.get_submission_time()).is_some_and(|(now, time)| now - time <= RETRY_WINDOW);
+            || now.zip(self.submitted_at).is_some_and(|(now, time)| now - time <= RETRY_WINDOW);
         self.is_left && self.order.amount == amount && is_recent
+    }
+
+    /// Returns whether its id was generated for another call, which may have signed it with the tag of an earlier attempt. No
+    /// stall finds that sale by the id, so only a device that has all purchases of the key may sign it.
+    pub fn repeats_generated_id(&self) -> bool {
+        self.order.may_be_paid_elsewhere() && self.id.as_str().starts_with(PurchaseOptions::GENERATED_ID_PREFIX)
     }
 
     fn is_retry_of(&self, first: &Self) -> bool {
         self.is_second_attempt_of(first)
-            && first.may_be_retried_by(self.order.amount, self.get_submission_time(), self.submitted_ms)
+            && first.may_be_retried_by(self.order.amount, self.submitted_at, self.submitted_ms)
     }
 
     /// Returns what is paid and not refunded.
@@ -108,6 +113,7 @@ impl CustomerTables {
     ) -> Vec<(GroupId, PurchaseRecord)> {
         let is_second_attempt = |&(stall_id, record): &(GroupId, &PurchaseRecord)| {
             record.progress == Progress::Unsigned
+                && (!paid.is_left || paid.get_net_charge() > 0)
                 && self.must_await(record, paid)
                 && (stall_id == group_id || record.is_retry_of(paid))
         };
@@ -119,16 +125,25 @@ impl CustomerTables {
     /// after the customer had left it. So the order of that answer and the retry does not matter.
     pub fn withdraw_late_retry(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<PurchaseRecord> {
         let (group_id, vendor) = (genesis.compute_group_id(), get_vendor(genesis));
-        let ends_order = |&(stall_id, earlier): &(GroupId, &PurchaseRecord)| {
+        let iter_vendor_purchases = || {
+            let latest = self.iter_latest_purchases(u64::MAX).take(MAX_SEARCHED_COUNT);
+            latest.filter(|&(id, _)| id == group_id || self.is_visit_of_vendor(id, vendor)).map(|(_, each)| each)
+        };
+        let ends_order = |earlier: &&PurchaseRecord| {
             let reason = earlier.get_withdrawal_reason();
             earlier.order.amount == record.order.amount
-                && (stall_id == group_id || self.is_visit_of_vendor(stall_id, vendor))
                 && (earlier.may_be_paid()
                     || matches!(reason, Some(Rejection::AlreadyPaid | Rejection::EarlierPurchaseApplied)))
         };
-        let (_, first) = self.iter_latest_purchases(u64::MAX).take(MAX_SEARCHED_COUNT).find(ends_order)?;
+        let first = iter_vendor_purchases().find(ends_order).filter(|first| record.is_retry_of(first))?;
         let (_, paid) = self.iter_attempts(first).find(|(_, attempt)| attempt.get_net_charge() > 0)?;
-        record.is_retry_of(first).then(|| record.withdraw_after_payment(paid, record.submitted_ms))
+        let is_later_order = |other: &PurchaseRecord| {
+            other.sequence > first.sequence
+                && matches!(paid.progress, Progress::Answered { at_ms, .. } if at_ms < other.submitted_ms)
+                && other.get_refunded_amount().is_some()
+                && self.iter_attempts(other).count() == 1
+        };
+        (!iter_vendor_purchases().any(is_later_order)).then(|| record.withdraw_after_payment(paid, record.submitted_ms))
     }
 
     /// Returns the first charged attempt of the order of `record` at `group_id`, if `record` is a further one and the order's

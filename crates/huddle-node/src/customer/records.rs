@@ -50,6 +50,9 @@ pub(crate) struct PurchaseRecord {
     /// See [`Expiry::deadline`].
     #[serde(skip)]
     pub deadline: Option<Instant>,
+    /// `None` if an earlier run of the node has submitted it.
+    #[serde(skip)]
+    pub submitted_at: Option<Instant>,
 }
 
 /// What a client asked to pay.
@@ -118,7 +121,17 @@ impl PurchaseRecord {
     /// Returns a purchase that is submitted at `now`, when the wall clock reads `submitted_ms`.
     pub fn new(id: SubmissionId, sequence: u64, order: Order, now: Instant, submitted_ms: TimestampMs) -> Self {
         let (progress, deadline) = (Progress::Unsigned, Some(now + Duration::from_secs(order.timeout_s.into())));
-        Self { id, sequence, order, submitted_ms, progress, foreign_result: None, is_left: false, deadline }
+        Self {
+            id,
+            sequence,
+            order,
+            submitted_ms,
+            progress,
+            foreign_result: None,
+            is_left: false,
+            deadline,
+            submitted_at: Some(now),
+        }
     }
 
     pub fn get_expiry(&self) -> Expiry {

@@ -135,7 +135,8 @@ impl Step<'_> {
             };
             let is_unsigned = record.progress == Progress::Unsigned;
             let Some(result) = *result else {
-                let is_ambiguous = record.order.may_be_paid_elsewhere() && is_index_incomplete == Some(true);
+                let is_ambiguous = record.order.may_be_paid_elsewhere() && is_index_incomplete == Some(true)
+                    || record.repeats_generated_id() && self.tables.is_key_imported();
                 let reason = if is_ambiguous { Rejection::AmbiguousId } else { Rejection::Dissolved };
                 let withdraw = || self.build_row(record.withdraw(reason, self.now_ms));
                 return (is_unsigned && (is_dissolved || is_ambiguous)).then(withdraw);
@@ -213,6 +214,7 @@ impl Step<'_> {
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
                 _ if record.order.may_be_paid_elsewhere() && is_redirected => Err(Rejection::AmbiguousId),
                 _ if record.order.may_be_paid_elsewhere() && awaits_index => continue,
+                _ if record.repeats_generated_id() && self.tables.is_key_imported() => continue,
                 _ if signed.iter().any(|first| customer.must_await(record, first)) => continue,
                 _ if record.order.may_be_paid_elsewhere()
                     && retry_tag.is_some()

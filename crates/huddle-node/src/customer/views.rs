@@ -191,6 +191,24 @@ impl VisitReader<'_> {
         }
     }
 
+    /// Returns whether each purchase of the key at this stall is stored, and is answered if it is signed.
+    pub fn has_all_results(&self) -> bool {
+        !self.may_lack_purchases && self.purchases.iter_unanswered().next().is_none()
+    }
+
+    /// Lists the position and the refunds of each sale that a top-up has paid, or returns `None` if there may be another.
+    pub fn list_top_up_sales(&self) -> Option<Vec<(Position, Amount)>> {
+        if self.purchases.top_ups.is_empty() {
+            return Some(Vec::new());
+        }
+        let is_top_up_draw = |draw: &huddle_types::SaleDraw| matches!(draw.source, PaymentSource::TopUp { .. });
+        let find_sale = |record: &PurchaseRecord| {
+            record.get_request().filter(|request| request.terms.draws.iter().any(is_top_up_draw))?;
+            Some((record.get_outcome()?.0, record.get_refunded_amount()?))
+        };
+        self.has_all_results().then(|| self.purchases.by_id.values().filter_map(find_sale).collect())
+    }
+
     /// Returns the only account that a customer knows, without its balance.
     pub fn list_members(&self) -> Vec<MemberView> {
         let AccountLabel { id, name, .. } = self.build_till_label();

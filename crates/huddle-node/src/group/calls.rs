@@ -74,7 +74,10 @@ impl Group {
         if !self.has_visit() {
             return Ok(account);
         }
-        let visit = self.read_visit(|visit| Ok(visit.get_balance()))?;
+        let mut visit = self.read_visit(|visit| Ok(visit.get_balance()))?;
+        if self.is_voter() {
+            (visit.is_current, visit.is_refreshing) = (self.is_visit_balance_confirmed()?, false);
+        }
         Ok(Balance {
             final_balance: account.final_balance.saturating_add(visit.final_balance),
             pending_outgoing: account.pending_outgoing.saturating_add(visit.pending_outgoing),
@@ -251,7 +254,7 @@ impl Group {
         if let Some(deadline) = context.customer.refresh_before_purchase(context, code, id, &order)? {
             let mut changes = context.customer.changes.subscribe();
             // A later refresh must not prolong the wait.
-            while context.customer.is_refreshing(context, code, &order)
+            while context.customer.is_refreshing(context, code, id, &order)
                 && context.environment.read_monotonic() < deadline
             {
                 changes.changed().await.expect("the context owns the sender");

@@ -41,7 +41,7 @@ impl Group {
             return self.read_visit(visit_query);
         }
         let stored = self.read(|engine, _| engine_query(engine))?;
-        Ok(if self.has_visit() { merge_pages(query, stored, self.read_visit(visit_query)?) } else { stored })
+        Ok(if self.has_visit() { merge_pages(query, stored, self.read_visit_entries(visit_query)?) } else { stored })
     }
 
     /// Reads a page of the final entries that involve this account. They include the device's purchases as a customer without
