@@ -12,10 +12,10 @@ store after it has confirmed (1062).
 | Keep the statement in the device store at `delete` | It frees nothing, is held in memory, and cannot answer a later challenge. |
 | Require a statement only from the last member | It leaves 1062, and needs a second rule for keepers. |
 | Count every export as saved | `huddle statement` without `--output`, and the wallet's dialog, export only to display. A failed write would count too. |
-| Count only an explicit confirmation | Every program that exports and then deletes would break. |
-| An export counts unless it is a preview, which a call then confirms (chosen) | The command line and the wallet preview. A collector's statement counts once it has finished with the device. |
+| An export counts unless it is a preview, and a collector's once it has finished with the device | Chosen first, to spare programs that export and then delete. Both inferred that the file was saved, and both were wrong (3120, 3121). |
+| **Count only an explicit confirmation** | Chosen. A program without it gets `unconfirmed_copy`, and loses nothing. |
 
 The row holds the statement's log length and how many sales and accounts it lacked. A later sale or refund, or a part that the device has fetched since, needs a new
-statement. A leave or a dissolution does not. A gap after that length counts as a sale.
+statement. A leave or a dissolution does not. A gap after that length counts as a sale, and so does a store that does not open (3122).
 
 The row is not synced, and a failed write is ignored: without it, `delete` only asks for the statement again.

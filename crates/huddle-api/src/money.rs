@@ -96,8 +96,6 @@ pub struct EvidenceQuery {
 pub struct StatementQuery {
     /// The operator's `huddle-challenge:...`, which a vendor's staff sign into the file.
     pub challenge: Option<String>,
-    /// Whether the caller may not save the file. Otherwise the statement counts as saved, and staff can delete the stall.
-    pub is_preview: bool,
 }
 
 /// The fields of a `StatementView` whose file the user has saved.
@@ -282,16 +280,7 @@ impl GroupClient {
 
     /// Like [`Self::export_statement`]. The file also signs the operator's `challenge`, if there is one.
     pub async fn answer_challenge(&self, challenge: Option<Challenge>) -> Result<StatementView> {
-        self.fetch_statement(challenge, false).await
-    }
-
-    /// Like [`Self::answer_challenge`], but the statement counts as saved only after [`Self::record_saved_statement`].
-    pub async fn preview_statement(&self, challenge: Option<Challenge>) -> Result<StatementView> {
-        self.fetch_statement(challenge, true).await
-    }
-
-    async fn fetch_statement(&self, challenge: Option<Challenge>, is_preview: bool) -> Result<StatementView> {
-        let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()), is_preview };
+        let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()) };
         fetch_json(self.build_request(Method::GET, "/statement").query(&query)).await
     }
 

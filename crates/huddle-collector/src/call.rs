@@ -20,10 +20,13 @@ pub enum Request {
     ListStalls,
     /// Asks for [`Response::Statement`], signed with the challenge.
     ExportStatement(GroupId, Challenge),
-    /// Frees the last response, and asks for [`Response::Done`].
+    /// Frees the last response, and asks for [`Response::Done`]. Only a collector of release 0.5.0 sends it.
     Finish,
     /// Asks for [`Response::DeviceToken`]. Release 0.5.0 answers with [`Response::Failure`].
     GetDeviceToken,
+    /// Like [`Self::Finish`], and names the stalls whose statements of this session the collector has saved. Release 0.5.0
+    /// answers with [`Response::Failure`].
+    ConfirmSaved(Vec<GroupId>),
 }
 
 /// A staff device's response.

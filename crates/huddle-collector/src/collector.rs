@@ -10,7 +10,7 @@ use huddle_types::{BlockList, Challenge, CollectorIdentity, Destination, Hash, I
 use crate::frame::{Body, CHUNK_OVERHEAD_BYTES, Channel, Frame, Hello, Message, SessionId, get_session_id};
 use crate::transfer::{CHUNKS_PER_POLL, Reassembly, iter_chunks};
 use crate::visit::Visit;
-use crate::{Report, Request, Response};
+use crate::{Report, Response};
 
 pub(crate) const HELLO_INTERVAL: Duration = Duration::from_secs(1);
 /// A device that is silent for this long is out of range. Its session resumes with its next offer.
@@ -74,6 +74,8 @@ pub struct Collector {
     /// The devices that have offered a session, and whose last statement has not arrived in any.
     unfinished_devices: BTreeSet<DeviceId>,
     finished_devices: BTreeSet<DeviceId>,
+    /// The session of the last [`Report::Statement`], until its next request may have been sent.
+    reporting_session: Option<SessionId>,
     next_hello_time: Instant,
     next_poll_time: Instant,
 }
@@ -101,6 +103,7 @@ impl Collector {
             sequence: 0,
             unfinished_devices: BTreeSet::new(),
             finished_devices: BTreeSet::new(),
+            reporting_session: None,
             next_hello_time: Instant::default(),
             next_poll_time: Instant::default(),
         })
@@ -129,6 +132,7 @@ impl Collector {
     /// Returns the hello and the poll that are due.
     pub fn handle_timeout(&mut self, now: Instant) -> Vec<Transmit> {
         let mut transmits = Vec::new();
+        self.reporting_session = None;
         if now >= self.next_hello_time {
             self.next_hello_time = now + HELLO_INTERVAL;
             self.sessions.retain(|_, session| now < session.heard_at + SESSION_LIFETIME);
@@ -154,8 +158,20 @@ impl Collector {
         Some(session.channel.seal_message(&Message { call: session.call, sequence: self.sequence, body }))
     }
 
+    /// Has the device told that the [`Report::Statement`] which [`Self::handle_frame`] has just returned is saved, so that its
+    /// staff may delete that stall. It has no effect after a further `handle_*` call.
+    pub fn confirm_statement(&mut self) {
+        if let Some(session) = self.reporting_session.take().and_then(|id| self.sessions.get_mut(&id))
+            && let Some(visit) = &mut session.visit
+        {
+            visit.confirm_statement();
+            session.encoded_request = codec::encode(&visit.request);
+        }
+    }
+
     /// Handles a frame from `source`.
     pub fn handle_frame(&mut self, now: Instant, source: PeerId, payload: &[u8]) -> (Vec<Transmit>, Option<Report>) {
+        self.reporting_session = None;
         match Frame::decode(payload) {
             Some(Frame::Offer { nonce, ephemeral_key }) if nonce == self.hello.nonce => {
                 let (id, destination) = (get_session_id(&ephemeral_key), Destination::Peer(source));
@@ -226,16 +242,17 @@ impl Collector {
             }
             Body::Chunk { length, index, bytes } if u64::from(length) <= MAX_FILE_BYTES => {
                 let content = session.response.insert_chunk((length, index, bytes), chunk_bytes)?;
-                if visit.request == Request::Finish {
+                if visit.is_finishing() {
                     session.visit = None;
                     return None;
                 }
                 let response = Response::decode_compressed(&content)
                     .unwrap_or_else(|| Response::Failure("its response is unknown or too large".to_owned()));
                 let report = visit.handle_response(response, &self.blocks, self.challenge);
+                self.reporting_session = matches!(report, Some(Report::Statement { .. })).then_some(id);
                 self.unfinished_devices.remove(&session.device);
                 session.device = visit.device_token.map_or(session.device, DeviceId::Token);
-                if visit.request == Request::Finish {
+                if visit.is_finishing() {
                     self.finished_devices.extend([session.device, DeviceId::Session(id)]);
                 } else if !self.finished_devices.contains(&session.device) {
                     self.unfinished_devices.insert(session.device);

@@ -12,7 +12,7 @@ const MAX_IDLE_CALLS: u32 = 8;
 /// What a collector has got from a device.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Report {
-    /// A statement, which the caller must verify.
+    /// A statement, which the caller must verify. Once it is saved, call [`crate::Collector::confirm_statement`].
     Statement {
         /// The proof file.
         file: String,
@@ -35,6 +35,9 @@ pub(crate) struct Visit {
     progress: (usize, u32),
     /// With their unordered blocks. The last is that of `request`.
     stalls: Vec<(GroupId, usize)>,
+    /// The stall of the last [`Report::Statement`].
+    reported_stall: Option<GroupId>,
+    saved_stalls: Vec<GroupId>,
 }
 
 impl Visit {
@@ -47,10 +50,29 @@ impl Visit {
             unstored_block_count: 0,
             progress,
             stalls: Vec::new(),
+            reported_stall: None,
+            saved_stalls: Vec::new(),
         }
     }
 
-    /// Takes the `response` to `request`, which must not be [`Request::Finish`], and selects the next request.
+    /// Returns whether `request` is the last one.
+    pub fn is_finishing(&self) -> bool {
+        matches!(self.request, Request::ConfirmSaved(_))
+    }
+
+    /// Adds the last reported statement to the saved ones, which may change `request`.
+    pub fn confirm_statement(&mut self) {
+        self.saved_stalls.extend(self.reported_stall.take());
+        if self.is_finishing() {
+            self.request = self.build_last_request();
+        }
+    }
+
+    fn build_last_request(&self) -> Request {
+        Request::ConfirmSaved(self.saved_stalls.clone())
+    }
+
+    /// Takes the `response` to `request`, which must not be the last one, and selects the next request.
     pub fn handle_response(&mut self, response: Response, blocks: &BlockList, challenge: Challenge) -> Option<Report> {
         if self.request == Request::GetDeviceToken {
             self.device_token = if let Response::DeviceToken(token) = response { Some(token) } else { None };
@@ -81,10 +103,11 @@ impl Visit {
                     self.request = self.get_export_request(challenge);
                 }
             }
-            (Request::ListStalls, _) => self.request = Request::Finish,
+            (Request::ListStalls, _) => self.request = self.build_last_request(),
             (_, response) => {
-                if let (Some((_, unordered_count)), Response::Statement(file)) = (self.stalls.pop(), response) {
+                if let (Some((group, unordered_count)), Response::Statement(file)) = (self.stalls.pop(), response) {
                     let missing_block_count = self.unstored_block_count + unordered_count;
+                    self.reported_stall = Some(group);
                     report = Some(Report::Statement { file, missing_block_count });
                 }
                 self.request = self.get_export_request(challenge);
@@ -103,6 +126,8 @@ impl Visit {
     }
 
     fn get_export_request(&self, challenge: Challenge) -> Request {
-        self.stalls.last().map_or(Request::Finish, |&(group, _)| Request::ExportStatement(group, challenge))
+        self.stalls
+            .last()
+            .map_or_else(|| self.build_last_request(), |&(group, _)| Request::ExportStatement(group, challenge))
     }
 }

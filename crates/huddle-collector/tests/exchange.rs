@@ -48,7 +48,7 @@ impl Staff {
                 assert_eq!(challenge, CHALLENGE);
                 Response::Statement(format!("{} {}", self.stored_block_count, self.file))
             }
-            Request::Finish => Response::Done,
+            Request::Finish | Request::ConfirmSaved(_) => Response::Done,
             Request::GetDeviceToken => Response::DeviceToken(Hash::compute("test", &self.file)),
         }
     }

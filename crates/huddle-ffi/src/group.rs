@@ -207,9 +207,14 @@ impl HuddleGroup {
         self.0.export_receipt(position).map_err(convert_error)
     }
 
-    /// Returns the statement of every final entry. It needs no quorum. It counts as saved, so staff can then delete a stall.
+    /// Returns the statement of every final entry. It needs no quorum.
     pub fn export_statement(&self) -> Result<StatementView> {
-        self.update_engine(Engine::export_statement).inspect(|view| self.0.record_saved_statement(view))
+        self.update_engine(Engine::export_statement)
+    }
+
+    /// Records that the file of `statement` is written, so that staff can delete a stall whose sales it holds.
+    pub fn record_saved_statement(&self, statement: StatementView) {
+        self.0.record_saved_statement(&statement);
     }
 
     /// Gives notice of sleep to this group only, for example on walking away from a stall.

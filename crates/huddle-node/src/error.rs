@@ -71,7 +71,7 @@ pub enum Error {
     )]
     UnconfirmedCopy,
     #[error(
-        "no statement that was saved from this device holds all of the stall's sales, and the vendor may be paid only from \
+        "no statement that was saved from this device is known to hold all of the stall's sales, and the vendor may be paid only from \
          this copy; save the statement to a file, or confirm the loss of the last copy"
     )]
     UnsavedSales,

@@ -11,12 +11,13 @@ use anyhow::{Context as _, Result, ensure};
 use huddle_collector::{Collector, Report, has_granted_secret, is_collection_frame};
 use huddle_node::TransportConfig;
 use huddle_node::transport::NextRead;
-use huddle_types::{BlockList, Challenge, CollectorIdentity, GroupId, Instant, Medium, Transmit};
+use huddle_types::{BlockList, Challenge, CollectorIdentity, GroupId, Instant, Medium, PublicKey, Transmit};
 
 use self::register::Register;
 use super::blocks::decode_block_list;
 use super::context::Context;
 use super::files::{read_file, read_secret_argument};
+use super::issuer::parse_id;
 use super::output::{Unsuccessful, build_error};
 use super::settle::inputs::read_vendors;
 use crate::signal::StopSignals;
@@ -48,6 +49,9 @@ pub struct CollectCommand {
     /// A file from `huddle issuer vendor --csv`, so that vendors which were never seen are listed; may be repeated
     #[arg(long, value_name = "FILE")]
     vendors: Vec<PathBuf>,
+    /// A voter's device that is lost, and so need not hold the list of --blocks; may be repeated
+    #[arg(long = "lost-device", value_name = "KEY", value_parser = parse_id::<PublicKey>)]
+    lost_devices: Vec<PublicKey>,
     /// End after this long with no device to collect from
     #[arg(long = "idle-timeout", default_value_t = DEFAULT_IDLE_TIMEOUT_S, value_name = "SECONDS")]
     idle_timeout_s: u64,
@@ -74,7 +78,7 @@ impl CollectCommand {
             read_vendors(&self.vendors, Some(issuer))?,
             self.challenge.unwrap_or(Challenge::from_nonce(rand::random())),
         );
-        let mut register = Register::open(self.output_directory, issuer, challenge, &blocks)?;
+        let mut register = Register::open(self.output_directory, issuer, challenge, &blocks, &self.lost_devices)?;
         let broadcast_error =
             || build_error("invalid_argument", "--transport must broadcast frames of at least 150 bytes");
         ensure!(!matches!(self.transport, TransportConfig::Unicast { .. }), broadcast_error());
@@ -113,7 +117,10 @@ impl CollectCommand {
                     Some(Report::Statement { file, missing_block_count }) => {
                         // No device is polled meanwhile, so the clock stops.
                         let paused_at = std::time::Instant::now();
-                        register.add_statement(&file, missing_block_count)?;
+                        if let Some(statement) = register.save_statement(&file)? {
+                            collector.confirm_statement();
+                            register.add_statement(&statement, missing_block_count)?;
+                        }
                         start.set(start.get() + paused_at.elapsed());
                     }
                     Some(Report::Failure(reason)) => register.add_problem(format!("a device answered {reason:?}")),

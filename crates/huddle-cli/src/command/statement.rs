@@ -59,7 +59,7 @@ impl StatementCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         let group = context.connect_group().await?;
         let balance = fetch_balance(&group, self.timeout).await?;
-        let export_statement = async || group.client.preview_statement(self.challenge).await;
+        let export_statement = async || group.client.answer_challenge(self.challenge).await;
         let view = self.timeout.poll_request(export_statement, |_| true).await?;
         if let Some(path) = &self.output_file
             && let Some(copy_path) = write_proof_file(path, &view.file)?

@@ -69,11 +69,10 @@ async fn export_statement(
     Query(query): Query<StatementQuery>,
 ) -> ApiResult<Json<StatementView>> {
     let challenge = query.challenge.as_deref().map(str::parse).transpose().map_err(ApiError::from_invalid_argument)?;
-    let export = if query.is_preview { Node::preview_statement } else { Node::export_statement };
-    Ok(Json(export(&node, &group, challenge)?))
+    Ok(Json(node.export_statement(&group, challenge)?))
 }
 
-/// Record that the file of a previewed statement is saved
+/// Record that the file of a statement is saved
 ///
 /// Staff can delete a stall only once a saved statement holds its sales.
 #[utoipa::path(put, path = "/v1/groups/{group_id}/saved-statement", tag = "log", params(GroupPath),

@@ -84,3 +84,18 @@ async fn standbys_answer_does_not_show_that_the_till_holds_a_bulk_list() {
     let _till = network.start_phone("Till").await;
     operator.run_collector(network, "--blocks blocks.bin").await.expect_json(0);
 }
+
+/// Bug 2931.
+#[tokio::test]
+async fn voter_that_is_declared_lost_need_not_hold_a_bulk_list() {
+    let mut festival = Festival::start().await;
+    let (operator, network) = (&festival.operator, &festival.network);
+    let sam = network.start_phone("Sam").await;
+    sam.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    let option = format!("--lost-device {}", festival.till.run_line("status").await["key"].as_str().unwrap());
+    festival.till.process.kill().await.unwrap();
+    operator.run_text("issuer block-list --key issuer.key --output blocks.bin --add tickets.csv").await;
+    let summary = operator.run_collector(network, "--blocks blocks.bin").await.expect_json(3);
+    assert!(summary["problems"][0].as_str().unwrap().contains(&option), "{summary}");
+    operator.run_collector(network, &format!("--blocks blocks.bin {option}")).await.expect_json(0);
+}

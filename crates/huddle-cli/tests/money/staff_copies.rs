@@ -1,5 +1,12 @@
 //! What a stall's devices answer and keep after a handover, a failover, a cancelled join or damage.
 
+use std::time::Duration;
+
+use huddle_collector::{Collector, Report};
+use huddle_node::TransportConfig;
+use huddle_node::transport::NextRead;
+use huddle_types::{BlockList, Challenge, GroupId, Instant};
+
 use crate::operator_files::Festival;
 use crate::support::start_customer;
 
@@ -103,4 +110,75 @@ async fn stall_that_continues_on_a_retired_device_is_reported_until_it_is_collec
     festival.till.run_line("confirm-device").await;
     let summary = festival.operator.run_collector(&festival.network, "").await.expect_json(0);
     assert_eq!((&summary["seen_count"], &summary["stalls"][0]["takings"]), (&1.into(), &"30.00".into()), "{summary}");
+}
+
+/// Bug 3121. This collector fetches the statement, and drops it as it would one that does not verify.
+#[tokio::test]
+async fn statement_that_the_collector_has_not_saved_does_not_allow_a_deletion() {
+    let festival = Festival::start().await;
+    festival.serve_new_customer("Cat", &festival.ticket["ticket"], "30").await;
+    festival.till.run_line("dissolve").await;
+    let identity = festival.operator.run_text("issuer collector --key issuer.key").await.parse().unwrap();
+    let transport = festival.network.get_transport().parse::<TransportConfig>().unwrap().open().unwrap();
+    let channel = (transport.get_properties().max_payload_bytes, 1_000_000.try_into().unwrap());
+    let inputs = (BlockList::default(), Challenge::from_nonce(rand::random()));
+    let mut collector = Collector::new(identity, inputs, rand::random(), channel).unwrap();
+    let ((sender, receiver), receiving_transport) = (std::sync::mpsc::channel(), transport.clone());
+    std::thread::spawn(move || {
+        receiving_transport.receive_frames(&mut |frames| {
+            frames.iter().for_each(|frame| _ = sender.send((frame.source, frame.payload.to_vec())));
+            NextRead::Blocking
+        });
+    });
+    let (started_at, mut finished_at) = (tokio::time::Instant::now(), None);
+    let read_clock = || Instant::default() + started_at.elapsed();
+    // The last call gets no report, and is repeated until it is answered.
+    while finished_at.is_none_or(|time| read_clock() < time + Duration::from_secs(5)) {
+        assert!(started_at.elapsed() < Duration::from_secs(80), "the till has sent no statement");
+        let mut transmits = collector.handle_timeout(read_clock());
+        for (source, payload) in receiver.try_iter() {
+            let (replies, report) = collector.handle_frame(read_clock(), source, &payload);
+            transmits.extend(replies);
+            finished_at = finished_at.or(matches!(report, Some(Report::Statement { .. })).then(read_clock));
+        }
+        transmits.iter().for_each(|each| _ = transport.send_frame(GroupId([0; 32]), each));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    transport.close();
+    festival.till.expect_error(&["delete", "--discard-records"], "unconfirmed_copy").await;
+}
+
+/// Bug 3122.
+#[tokio::test]
+async fn stall_whose_store_does_not_open_is_deleted_only_as_a_last_copy() {
+    for has_vendor_identity in [true, false] {
+        let mut festival = Festival::start().await;
+        let status = match has_vendor_identity {
+            true => festival.till.run_line("status").await,
+            false => festival.till.run_line(format!("create Tea --issuer {}", festival.operator.issuer)).await,
+        };
+        let group_id = status["group_id"].as_str().unwrap();
+        festival.till.process.kill().await.unwrap();
+        std::fs::write(festival.till.data_directory.join(format!("groups/{group_id}.redb")), "damaged").unwrap();
+        let till = festival.network.start_phone("Till").await;
+        till.expect_error(&["delete", "--group", group_id, "--discard-records"], "unconfirmed_copy").await;
+        till.run_line(format!("delete --group {group_id} --discard-records --discard-last-copy")).await;
+    }
+}
+
+/// Bug 2914.
+#[tokio::test]
+async fn till_that_once_paid_its_own_stall_is_current_and_shows_the_refund() {
+    let festival = Festival::start().await;
+    let successor = festival.serve_new_customer("Cat", &festival.ticket["ticket"], "30").await;
+    let position = successor.run_line("purchases").await["purchases"][0]["position"].clone();
+    successor.run_line(format!("join {} --name Cat", festival.till.run_text(&["invite"]).await)).await;
+    festival.till.run_line("leave --timeout 80").await;
+    successor.wait_for_status(|status| status.voters == [status.key]).await;
+    successor.run_line(format!("refund {position} 10")).await;
+    successor.run_line("wake --timeout 20").await;
+    assert_eq!(successor.run_line("balance").await["is_current"], true);
+    let history = successor.run_line("history").await;
+    let sale = history["entries"].as_array().unwrap().iter().find(|entry| entry["position"] == position).unwrap();
+    assert_eq!(sale["refunded_amount"], 1000, "{history}");
 }

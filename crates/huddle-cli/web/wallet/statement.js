@@ -108,11 +108,12 @@ function sumUnpaidShares(statement, isCounted = () => true) {
 export function openStatementDialog(group) {
   return loadDialog("Statement", async () => {
     /** @type {Schemas["StatementView"]} */
-    const statement = await fetchJson("GET", `${group.path}/statement?is_preview=true`);
+    const statement = await fetchJson("GET", `${group.path}/statement`);
     if (hasSeveralGroups(statement.debts))
       return createKittyStatement(group, await fetchJson("GET", `${group.path}/debts`));
     const missingCount = statement.missing_account_count;
     const total = createElement("p", { hidden: true });
+    const save = () => saveAndRecordStatement(group.status.group_id, statement);
     return [
       createNotice(
         statement.is_closed
@@ -130,7 +131,7 @@ export function openStatementDialog(group) {
         createElement("small", {}, `This device lacks ${formatCount(missingCount, "archived account")}.`),
       (statement.missing_sale_count ?? 0) > 0 &&
         createElement("small", {}, `This device lacks ${formatCount(statement.missing_sale_count ?? 0, "sale")}.`),
-      createButton("Save the statement", () => runAction("Statement", () => savePreview(group, statement)), "primary"),
+      createButton("Save the statement", () => runAction("Statement", save), "primary"),
       group.isVendorStaff() && createButton("Answer the operator’s challenge", () => openChallengeForm(group)),
       ...(await createEarlierStatementControls(group, statement, total)),
     ];
@@ -180,7 +181,7 @@ function openChallengeForm(group) {
   const input = createElement("input", { required: "", autocapitalize: "none", spellcheck: "false" });
   const hint = "The operator sends it after the event. It starts with “huddle-challenge:”.";
   const submit = async () =>
-    saveStatement(
+    saveAndRecordStatement(
       group.status.group_id,
       await fetchJson("GET", `${group.path}/statement?challenge=${encodeURIComponent(input.value)}`),
     );
@@ -189,17 +190,17 @@ function openChallengeForm(group) {
 }
 
 /**
- * Saves a statement that was fetched with `is_preview`, and tells the node, which then lets staff delete the stall.
- * @param {Group} group
+ * Saves a statement and tells the node, which then lets staff delete the stall.
+ * @param {string} groupId
  * @param {Schemas["StatementView"]} statement
  * @returns {Promise<void>}
  */
-async function savePreview(group, statement) {
-  saveStatement(group.status.group_id, statement);
+async function saveAndRecordStatement(groupId, statement) {
+  saveStatement(groupId, statement);
   const missingCount = (statement.missing_sale_count ?? 0) + statement.missing_account_count;
   const body = JSON.stringify({ log_length: statement.log_length, missing_count: missingCount });
   const headers = { "Content-Type": "application/json" };
-  await sendRequest(`${group.path}/saved-statement`, { method: "PUT", headers, body });
+  await sendRequest(`/v1/groups/${groupId}/saved-statement`, { method: "PUT", headers, body });
 }
 
 /**
@@ -298,7 +299,9 @@ async function createEarlierStatementControls(group, statement, total) {
     const text = `The operator also needs the statement of stall ${groupId.slice(0, 8)}.`;
     if (!status && !keptStatement) return [createElement("p", {}, text, " Save it on a device that was of its staff.")];
     const save = async () =>
-      saveStatement(groupId, keptStatement ?? (await fetchJson("GET", `/v1/groups/${groupId}/statement`)));
+      keptStatement
+        ? saveStatement(groupId, keptStatement)
+        : saveAndRecordStatement(groupId, await fetchJson("GET", `/v1/groups/${groupId}/statement`));
     const button = createButton(
       `Save the earlier statement${ids.length > 1 ? ` ${groupId.slice(0, 8)}` : ""}`,
       () => runAction("Statement", save),
@@ -338,7 +341,7 @@ async function fetchLatestStatement(status) {
   const groupPath = `/v1/groups/${status.group_id}`;
   if (status.phase === "left") await fetchJson("POST", `${groupPath}/wake`);
   while ((await fetchJson("GET", `${groupPath}/balance`)).is_refreshing) await waitForDelay(REFRESH_POLL_INTERVAL_MS);
-  return fetchJson("GET", `${groupPath}/statement?is_preview=true`);
+  return fetchJson("GET", `${groupPath}/statement`);
 }
 
 /**

@@ -84,9 +84,12 @@ pub fn save_statement(world: &mut World) -> Option<()> {
 }
 
 pub fn save_statement_of(world: &mut World, device: DeviceId, group: GroupIndex) {
-    let export = |each: &Group| each.update(Engine::export_statement).inspect(|view| each.record_saved_statement(view));
+    let export = |each: &Group| each.update(Engine::export_statement);
     let Some(Ok(view)) = world.call_group(device, "export_statement", group, export) else { return };
     let saved_length = world.history.device_facts.saved_lengths.entry((device, group)).or_default();
     *saved_length = view.log_length.max(*saved_length);
-    world.history.saved_statements.push(view.file);
+    world.history.saved_statements.push(view.file.clone());
+    world.call_group(device, "record_saved_statement", group, |each| {
+        Ok(()).inspect(|()| each.record_saved_statement(&view))
+    });
 }

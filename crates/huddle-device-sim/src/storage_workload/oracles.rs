@@ -50,7 +50,7 @@ pub fn check_deleted_sale(world: &mut World, device: DeviceId, group: GroupIndex
 /// Has the staff `device` sign a statement of `group`, which must list all that the device has acknowledged or attested.
 pub fn check_attestation(world: &mut World, device: DeviceId, group: GroupIndex) -> Option<()> {
     let (group_id, name) = (world.groups[group].id, world.format_group(group));
-    let export = |node: &huddle_node::Node| node.preview_statement(&node.get_group(group_id)?, None);
+    let export = |node: &huddle_node::Node| node.export_statement(&node.get_group(group_id)?, None);
     let view = world.call_node(device, "attest_statement", &name, export)?.ok()?;
     let Ok(Proof::Statement(statement)) = verify_proof_file(view.file.as_bytes(), None, &*world.verifier) else {
         world.report_violation("attestation", format_args!("the statement of {name} on device{device} is invalid"));

@@ -11,7 +11,7 @@ use crate::error::Result;
 use crate::group::{Group, is_closed};
 use crate::node::Node;
 
-/// A statement that counts as saved once its collector has finished with this device.
+/// A statement that counts as saved once its collector has confirmed that.
 pub(super) struct SentStatement {
     call_id: CallId,
     group_id: GroupId,
@@ -96,16 +96,19 @@ impl Device {
                 let has_identity = group.read(|engine, _| engine.get_vendor_identity())?.is_some();
                 let challenge = Some(challenge).filter(|_| has_identity && !self.context.store.is_retired());
                 let StatementView { file, log_length, missing_sale_count, missing_account_count, .. } =
-                    node.preview_statement(&group, challenge)?;
+                    node.export_statement(&group, challenge)?;
                 let mut sent_statements = self.sent_statements.lock();
                 sent_statements.retain(|sent| sent.group_id != group_id);
                 let missing_count = missing_sale_count + missing_account_count;
                 sent_statements.push(SentStatement { call_id, group_id, log_length, missing_count });
                 Response::Statement(file)
             }
-            Request::Finish => {
-                let is_received = |sent: &mut SentStatement| sent.call_id.has_same_session(&call_id);
-                for sent in Vec::from_iter(self.sent_statements.lock().extract_if(.., is_received)) {
+            Request::Finish => Response::Done,
+            Request::ConfirmSaved(group_ids) => {
+                let is_saved = |sent: &mut SentStatement| {
+                    sent.call_id.has_same_session(&call_id) && group_ids.contains(&sent.group_id)
+                };
+                for sent in Vec::from_iter(self.sent_statements.lock().extract_if(.., is_saved)) {
                     let record = |group: Group| group.record_saved_extent(sent.log_length, sent.missing_count);
                     node.get_group(sent.group_id).into_iter().for_each(record);
                 }

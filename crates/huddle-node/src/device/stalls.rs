@@ -20,6 +20,7 @@ impl Device {
         let Lineage { id, generation } = genesis.get_lineage();
         let durability = if generation > 0 { Durability::Synced } else { Durability::Unsynced };
         self.merge_stall_row(Row::Lineage(group.get_id(), id, generation), durability);
+        group.record_takings();
         if is_staff || vendor.is_some_and(|vendor| self.read_known_stalls(vendor).get_record(group.get_id()).is_some())
         {
             self.record_stall(&genesis);

@@ -58,7 +58,7 @@ pub(crate) enum Row {
         fingerprint: Fingerprint,
     },
     StallEnd(GroupId, StallEnd),
-    /// The most complete statement of the stall that its staff have saved from this device.
+    /// The most complete statement of the stall that its staff have saved from this device. It has length 0 before the first.
     SavedStatement(GroupId, StatementExtent),
     /// The lineage and the generation of a group that has run on this device.
     Lineage(GroupId, LineageId, u8),
@@ -446,6 +446,10 @@ impl Tables {
     pub fn list_stalls(&self, vendor: PublicKey) -> BTreeMap<GroupId, StallRecord> {
         let stalls = self.stalls.iter().filter(|(_, record)| record.vendor == vendor);
         stalls.map(|(&group_id, record)| (group_id, record.clone())).collect()
+    }
+
+    pub fn has_held_takings(&self, group_id: GroupId) -> bool {
+        self.saved_statements.contains_key(&group_id) || self.stalls.contains_key(&group_id)
     }
 
     pub fn get_stall_end(&self, group_id: GroupId) -> Option<StallEnd> {

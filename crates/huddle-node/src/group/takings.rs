@@ -1,4 +1,6 @@
 //! Whether a saved statement holds the sales of a stall, so that its staff may delete their copy.
+//!
+//! **A statement is saved only once the holder of its file has said so.** An export shows nothing: its response can be lost.
 
 use huddle_engine::{Engine, PageQuery, Phase, StatementView};
 use huddle_types::{Instant, Position};
@@ -44,10 +46,18 @@ impl Group {
         }
     }
 
+    /// Records that the store holds a stall's takings, if it does, for the case that it later fails to open.
+    pub(crate) fn record_takings(&self) {
+        self.record_saved_extent(0, 0);
+    }
+
     /// Returns whether this store of a stall's staff may hold a sale or a refund that no saved statement holds.
     pub(crate) fn has_unsaved_sales(&self) -> bool {
-        if !self.read(|engine, now| Ok(holds_takings(engine, now))).unwrap_or(false) {
-            return false;
+        match self.read(|engine, now| Ok(holds_takings(engine, now))) {
+            Ok(true) => {}
+            Ok(false) => return false,
+            // The store does not open, so any sale may follow the last statement.
+            Err(_) => return self.0.context.store.lock_tables().has_held_takings(self.0.id),
         }
         let saved = self.0.context.store.lock_tables().saved_statements.get(&self.0.id).copied().unwrap_or_default();
         let has_fetched_parts = || {

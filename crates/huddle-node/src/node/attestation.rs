@@ -12,15 +12,12 @@ use crate::error::Result;
 use crate::group::{Group, is_closed};
 
 impl Node {
-    /// Like [`Self::preview_statement`], for a caller that saves the file: it [records](Group::record_saved_statement) that.
-    pub fn export_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
-        self.preview_statement(group, challenge).inspect(|view| group.record_saved_statement(view))
-    }
-
     /// Calls [`Engine::export_statement`]. On a vendor's current or former staff, the file also signs the operator's `challenge` and the
     /// ticket blocks that this device holds. It fails if `challenge` is given on any other device, or on a
     /// [retired](Self::retire_device) one, which does not know the stalls of its successor.
-    pub fn preview_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
+    ///
+    /// Call [`Group::record_saved_statement`] once the file is written.
+    pub fn export_statement(&self, group: &Group, challenge: Option<Challenge>) -> Result<StatementView> {
         if self.device.context.store.is_retired() && group.read(|engine, _| engine.get_vendor_identity())?.is_some() {
             let reason =
                 "this device is retired; answer on its successor, or first confirm this device if the data never moved";

@@ -25,7 +25,7 @@ impl Node {
     /// to open. The other members are not told. It refuses a leaver whose vote the group may need, an
     /// [unconfirmed copy](huddle_engine::Status::has_unconfirmed_copy) of the log after a wait of up to 4 s, a
     /// stall of whose staff it is with a sale that no [saved statement](Group::record_saved_statement) holds, and a store that
-    /// does not open, unless it is damaged or has an unknown format.
+    /// does not open, unless it is damaged or has an unknown format and is not that of a stall's staff.
     ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a

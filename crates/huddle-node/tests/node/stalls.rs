@@ -83,7 +83,7 @@ pub async fn hand_over_vote(stall: &Group, successor: &Group) {
 
 async fn dissolve_and_delete_group(device: &Device, group: &Group) {
     dissolve_group(group).await;
-    device.node.export_statement(group, None).unwrap();
+    group.record_saved_statement(&device.node.export_statement(group, None).unwrap());
     device.node.delete_group(group.get_id(), true).unwrap();
 }
 

@@ -71,13 +71,17 @@ fn format_device(key: &PublicKey) -> String {
     format!("key-{key:.16}")
 }
 
+fn list_voter_keys(statement: &VerifiedStatement) -> Vec<PublicKey> {
+    let certified_roster = statement.certificate().map(|each| each.checkpoint.get_next_roster());
+    let roster = certified_roster.unwrap_or_else(|| statement.genesis().get_initial_roster());
+    roster.voters.iter().map(|voter| voter.key).collect()
+}
+
 impl StallRow {
     fn from_statement(statement: &VerifiedStatement) -> Self {
         let (genesis, accounts) = (statement.genesis(), statement.list_accounts());
         let takings = accounts.iter().filter(|account| account.id == AccountId(0));
         let takings: i128 = takings.map(|account| i128::from(account.balance) - account.get_deposited_total()).sum();
-        let certified_roster = statement.certificate().map(|each| each.checkpoint.get_next_roster());
-        let roster = certified_roster.unwrap_or_else(|| genesis.get_initial_roster());
         Self {
             name: genesis.name.to_string(),
             group: *statement.group(),
@@ -89,7 +93,7 @@ impl StallRow {
             missing_blocks: None,
             block_list: String::new(),
             list_holders: BTreeSet::new(),
-            voters: roster.voters.iter().map(|voter| format_device(&voter.key)).collect(),
+            voters: list_voter_keys(statement).iter().map(format_device).collect(),
             seen_at: Timestamp::from_second(Timestamp::now().as_second()).unwrap_or_default(),
         }
     }
@@ -156,6 +160,10 @@ pub struct Register {
     /// The id of this run's list, or empty if that has no block.
     block_list: String,
     has_segments: bool,
+    /// The devices that the operator has declared lost, from [`format_device`].
+    lost_devices: BTreeSet<String>,
+    /// The keys of the voters that this run's statements name, by [`format_device`].
+    voter_keys: BTreeMap<String, PublicKey>,
     rows: BTreeMap<GroupId, StallRow>,
     /// The stalls that have answered in this run, each with its longest log and the most blocks that a device with that log
     /// lacked. Former staff do not learn what the stall has ordered since.
@@ -175,15 +183,33 @@ pub struct Summary {
 }
 
 impl Register {
-    pub fn open(directory: PathBuf, issuer: PublicKey, challenge: Challenge, blocks: &BlockList) -> Result<Self> {
+    pub fn open(
+        directory: PathBuf,
+        issuer: PublicKey,
+        challenge: Challenge,
+        blocks: &BlockList,
+        lost_devices: &[PublicKey],
+    ) -> Result<Self> {
         create_directory(&directory)?;
         let block_list = match blocks.count_blocks() {
             0 => String::new(),
             _ => format!("list-{:.16}", Hash::compute("huddle/block-list-id", &blocks.encode_file()).to_string()),
         };
         let has_segments = !blocks.segments.is_empty();
-        let (rows, seen_groups, problems) = Default::default();
-        let mut register = Self { directory, issuer, challenge, block_list, has_segments, rows, seen_groups, problems };
+        let lost_devices = lost_devices.iter().map(format_device).collect();
+        let (voter_keys, rows, seen_groups, problems) = Default::default();
+        let mut register = Self {
+            directory,
+            issuer,
+            challenge,
+            block_list,
+            has_segments,
+            lost_devices,
+            voter_keys,
+            rows,
+            seen_groups,
+            problems,
+        };
         register.load_rows()?;
         Ok(register)
     }
@@ -207,15 +233,15 @@ impl Register {
         self.problems.push(text);
     }
 
-    /// Saves `file` if it is a statement of one of the issuer's stalls. Only an error in writing is returned.
-    pub fn add_statement(&mut self, file: &str, missing_block_count: usize) -> Result<()> {
+    /// Saves and returns the statement in `file`, if it is of one of the issuer's stalls. Only an error in writing is returned.
+    pub fn save_statement(&mut self, file: &str) -> Result<Option<Box<VerifiedStatement>>> {
         let verifier = MemoizingVerifier::default();
         let statement = match verify_proof_file(file.as_bytes(), None, &verifier) {
             Ok(Proof::Statement(statement)) if statement.genesis().issuer == self.issuer => statement,
             result => {
                 let cause = result.map_or_else(|error| error.to_string(), |proof| proof.to_string());
                 self.add_problem(format!("a device sent a file that is no statement of your stalls: {cause}"));
-                return Ok(());
+                return Ok(None);
             }
         };
         let exporter = statement.get_exporter().map(|key| format!("{key:.16}")).unwrap_or_default();
@@ -224,7 +250,12 @@ impl Register {
         if write_proof_file_with_verifier(&self.directory.join(format!("{stem}.json")), file, &verifier).is_err() {
             write_file(&self.directory.join(build_hashed_file_name(&stem, file)), file)?;
         }
-        let row = StallRow::from_statement(&statement);
+        Ok(Some(statement))
+    }
+
+    /// Updates the row of the stall of the saved `statement`.
+    pub fn add_statement(&mut self, statement: &VerifiedStatement, missing_block_count: usize) -> Result<()> {
+        let row = StallRow::from_statement(statement);
         let attestation = statement.get_known_stalls().and_then(|known| known.get_attestation());
         if row.vendor_key.is_some() && attestation.is_none_or(|each| each.challenge != Some(self.challenge)) {
             self.add_problem(format!(
@@ -235,6 +266,14 @@ impl Register {
             return Ok(());
         }
         eprintln!("Collected \"{}\": {} {}.", row.name, row.takings, row.currency);
+        if statement.get_known_stalls().is_some_and(|known| !known.is_countersigned()) {
+            eprintln!(
+                "warning: a device of \"{}\" ({}) runs release 0.5.0; if the vendor has other staff, upgrade it before \
+                 you collect the answers for `payout --final` or `issuer reissue`",
+                row.name, row.group
+            );
+        }
+        self.voter_keys.extend(list_voter_keys(statement).into_iter().map(|key| (format_device(&key), key)));
         let path = self.directory.join(FILE_NAME);
         let _lock = lock_parent_directory(&path);
         self.load_rows()?;
@@ -256,12 +295,16 @@ impl Register {
         write_file(&path, encode_sheet(&HEADER, self.rows.values().map(StallRow::format_cells)))
     }
 
+    fn iter_unanswered_voters<'a>(&'a self, row: &'a StallRow) -> impl Iterator<Item = &'a String> {
+        row.voters.difference(&row.list_holders).filter(|&device| !self.lost_devices.contains(device))
+    }
+
     /// Returns how many blocks of this run's list the stall lacks, or `None` if no run has heard that.
     fn count_missing_blocks(&self, row: &StallRow) -> Option<usize> {
         if self.block_list.is_empty() {
             return self.seen_groups.contains_key(&row.group).then_some(0);
         }
-        let lacks_voter = self.has_segments && row.state == "open" && !row.voters.is_subset(&row.list_holders);
+        let lacks_voter = self.has_segments && row.state == "open" && self.iter_unanswered_voters(row).next().is_some();
         row.missing_blocks.filter(|&count| row.block_list == self.block_list && (count > 0 || !lacks_voter))
     }
 
@@ -286,7 +329,12 @@ impl Register {
                     continue;
                 }
                 Some(count) => format!("lacks {count} block(s), or has no quorum to order them"),
-                None => "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned(),
+                None => {
+                    let keys = self.iter_unanswered_voters(row).filter_map(|device| self.voter_keys.get(device));
+                    let advice =
+                        String::from_iter(keys.map(|key| format!(", or pass --lost-device {key} if that one is gone")));
+                    format!("has not answered, and may lack blocks of --blocks; collect again in its range{advice}")
+                }
             };
             self.add_problem(format!("a device of \"{}\" ({}) {cause}", row.name, row.group));
         }

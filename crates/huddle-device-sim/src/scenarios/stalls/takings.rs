@@ -89,3 +89,13 @@ fn staff_delete_a_stall_once_a_saved_statement_holds_its_last_sale_and_refund() 
     world.restart_device(TILL);
     assert_eq!(world.find_deletion_error(TILL), None);
 }
+
+/// Bug 3120. The caller may crash before it has written the file.
+#[test]
+fn export_alone_does_not_count_as_a_saved_statement() {
+    let mut world = open_stall(Medium::Broadcast, 0.0, 1);
+    world.make_sales(1);
+    world.close_stall(TILL);
+    world.run_on_node(TILL, |node| node.export_statement(&node.get_group(world.groups[STALL].id)?, None));
+    assert_eq!(world.find_deletion_error(TILL), Some("unconfirmed_copy"));
+}
