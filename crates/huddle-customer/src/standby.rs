@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
-    Destination, GroupId, GroupKey, Hash, Instant, Invite, KeySeed, Medium, PeerId, PublicKey, StallCode, Transmit,
-    codec,
+    Destination, GroupId, GroupKey, Hash, Instant, Invite, KeySeed, Medium, PeerId, PublicKey, ReadHorizon, StallCode,
+    Transmit, codec,
 };
 
 use crate::frame::{Frame, Part, Query, SessionName};
@@ -103,6 +103,7 @@ pub struct Standby {
     is_silent: bool,
     /// When the next probe is due, and how many are unanswered.
     suspicion: Option<(Instant, u32)>,
+    read_horizon: ReadHorizon,
     waiting_customers: BTreeSet<PeerId>,
     /// How often the next redirect is repeated.
     repetition_count: u32,
@@ -127,6 +128,7 @@ impl Standby {
             rank: None,
             is_silent: false,
             suspicion: None,
+            read_horizon: ReadHorizon::default(),
             waiting_customers: BTreeSet::new(),
             repetition_count: 0,
             repeated_redirect: None,
@@ -143,6 +145,11 @@ impl Standby {
         if rank.is_none() {
             self.clear_suspicion();
         }
+    }
+
+    /// Sets how far input has been read. A probe counts as unanswered only up to there.
+    pub fn set_read_horizon(&mut self, horizon: ReadHorizon) {
+        self.read_horizon = horizon;
     }
 
     /// Returns the present verdict.
@@ -279,7 +286,7 @@ impl Standby {
 
     /// Returns the next datagram to send to the stall's group.
     pub fn poll_transmit(&mut self, now: Instant) -> Option<Transmit> {
-        match self.suspicion.take_if(|(due_at, _)| *due_at <= now) {
+        match self.suspicion.take_if(|(due_at, _)| self.read_horizon.defer_timeout(*due_at) <= now) {
             // Without a broadcast medium, only a probe shows that the till has returned.
             Some(_) if self.is_silent => self.send_probe(),
             Some((_, count)) if count < PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) => {
@@ -301,7 +308,7 @@ impl Standby {
     /// Returns when to call [`poll_transmit`](Self::poll_transmit).
     pub fn poll_timeout(&self) -> Option<Instant> {
         let redirect_time = self.repeated_redirect.as_ref().map(|redirect| redirect.due_at);
-        self.suspicion.map(|(due_at, _)| due_at).into_iter().chain(redirect_time).min()
+        self.suspicion.map(|(due_at, _)| self.read_horizon.defer_timeout(due_at)).into_iter().chain(redirect_time).min()
     }
 }
 
@@ -325,6 +332,21 @@ mod tests {
         let mut standby = Standby::new(now, config).unwrap();
         standby.set_rank(Some(0));
         standby
+    }
+
+    #[test]
+    fn probes_whose_answers_may_be_unread_do_not_count() {
+        let (mut now, mut standby) = (Instant(0), create_standby(Instant(0)));
+        standby.check_till(now);
+        let mut run_probes = |read_until: Option<Instant>| {
+            for _ in 0..2 * PROBE_COUNT {
+                standby.set_read_horizon(ReadHorizon::new(now, read_until.unwrap_or(now)));
+                while standby.poll_transmit(now).is_some() {}
+                now += PROBE_INTERVAL;
+            }
+            standby.get_till_state()
+        };
+        assert_eq!([run_probes(Some(Instant(0))), run_probes(None)], [TillState::Suspected, TillState::Silent]);
     }
 
     /// Bug 1510.

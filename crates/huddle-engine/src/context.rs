@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use huddle_ledger::Ledger;
 use huddle_link::Recipient;
 use huddle_store::{Result as StoreResult, Store};
-use huddle_types::{Account, AccountId, EventRef, Instant, Item, Position, PublicKey, SecretKey, Verifier, VoterId};
+use huddle_types::{
+    Account, AccountId, EventRef, Instant, Item, Position, PublicKey, ReadHorizon, SecretKey, Verifier, VoterId,
+};
 use rand::rngs::ChaCha20Rng;
 
 use crate::clock::WallClock;
@@ -76,6 +78,7 @@ pub(crate) struct Outputs {
 /// A [`NodeView`] with write access to the store, and with randomness and [`Outputs`].
 pub(crate) struct Context<'a> {
     pub now: Instant,
+    pub read_horizon: ReadHorizon,
     pub wall_clock: WallClock,
     pub key: PublicKey,
     pub secret_key: &'a SecretKey,
@@ -154,5 +157,10 @@ impl Context<'_> {
             self.set_deadline(time);
         }
         is_due
+    }
+
+    /// Like [`Self::check_timer`], for a timeout that shows loss or silence only once the input up to `time` has been read.
+    pub fn check_receive_timer(&mut self, time: impl Into<Option<Instant>>) -> bool {
+        self.check_timer(time.into().map(|time| self.read_horizon.defer_timeout(time)))
     }
 }

@@ -24,6 +24,8 @@ pub(crate) struct LossMeter {
     silence_sum: Duration,
     /// The mean of that time where nothing was lost. An access point that holds frames until its beacon causes it.
     usual_silence: Duration,
+    /// When the host last dropped frames that the radio had delivered.
+    overflow_time: Option<Instant>,
 }
 
 impl Default for LossMeter {
@@ -33,6 +35,7 @@ impl Default for LossMeter {
             lost_count: INITIAL_EVENT_COUNT * INITIAL_LOSS,
             silence_sum: Duration::ZERO,
             usual_silence: Duration::ZERO,
+            overflow_time: None,
         }
     }
 }
@@ -43,6 +46,10 @@ pub(crate) fn get_range_timeout(period: Duration) -> Duration {
 }
 
 impl LossMeter {
+    pub fn record_overflow(&mut self, time: Instant) {
+        self.overflow_time = self.overflow_time.max(Some(time));
+    }
+
     /// Records an event heard from its creator, which has skipped `lost_count` sequences since it was `last_heard_at`.
     /// `measure_silence` returns how long no frame arrived around a time.
     pub fn record_direct_event(
@@ -52,6 +59,9 @@ impl LossMeter {
         (period, round_trip): (Duration, Duration),
         measure_silence: impl Fn(Instant) -> Duration,
     ) {
+        if Some(last_heard_at) < self.overflow_time {
+            return;
+        }
         let interval = (now - last_heard_at) / lost_count.saturating_add(1);
         // After a pause of this process, the socket's old frames directly precede new ones.
         if now - last_heard_at > get_range_timeout(period) || lost_count > 0 && interval < period / 2 {
@@ -119,6 +129,14 @@ mod tests {
                 .record_direct_event(Instant(0) + PERIOD * (gap + 1), (Instant(0), gap), (PERIOD, PERIOD), |_| SILENCE);
         }
         assert!(meter.get_fade() < SILENCE / 100);
+    }
+
+    #[test]
+    fn gap_across_an_overflow_is_no_loss() {
+        let mut meter = LossMeter::default();
+        meter.record_overflow(Instant(0) + PERIOD);
+        meter.record_direct_event(Instant(0) + PERIOD * 4, (Instant(0), 3), (PERIOD, PERIOD), |_| SILENCE);
+        assert_eq!(meter.get_loss(), LossMeter::default().get_loss());
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use huddle_engine::{Config, Metrics};
-use huddle_types::{GroupId, SecretKey, TimestampMs, Transmit};
+use huddle_types::{GroupId, Instant, ReadHorizon, SecretKey, TimestampMs, Transmit};
 
 use crate::customer::Customer;
 use crate::device_store::DeviceStore;
@@ -66,9 +66,38 @@ pub(crate) struct Context {
     /// Added to the environment's wall clock.
     pub clock_offset_ms: AtomicI64,
     pub counters: Counters,
+    /// Every group has got the frames that arrived before this time, in microseconds.
+    pub read_until_us: AtomicU64,
 }
 
 impl Context {
+    /// Returns the time up to which every group has got its frames.
+    pub fn get_read_time(&self, now: Instant) -> Instant {
+        match self.transport.get_read_progress() {
+            Some(_) => Instant(self.read_until_us.load(Ordering::Acquire)),
+            None => now,
+        }
+    }
+
+    /// Returns [`ReadProgress::read_until`](crate::transport::ReadProgress::read_until) and the time of the last overflow, for
+    /// the batch of frames that the calling thread handles.
+    pub fn get_batch_progress(&self) -> (Instant, Option<Instant>) {
+        let now = self.environment.read_monotonic();
+        let Some(progress) = self.transport.get_read_progress() else { return (now, None) };
+        let convert_instant = |instant: std::time::Instant| now.saturating_sub(instant.elapsed());
+        (convert_instant(progress.read_until), progress.overflow_time.map(convert_instant))
+    }
+
+    /// Records that every group has got the batch of frames that the calling thread handles.
+    pub fn finish_batch(&self) {
+        self.read_until_us.fetch_max(self.get_batch_progress().0.0, Ordering::Release);
+    }
+
+    /// Returns the horizon for the receive timeouts that no engine owns.
+    pub fn get_read_horizon(&self, now: Instant) -> ReadHorizon {
+        ReadHorizon::new(now, self.get_read_time(now))
+    }
+
     /// Returns the parameters for one start of an engine, with a fresh seed.
     pub fn create_engine_config(&self) -> Config {
         let properties = self.transport.get_properties();

@@ -119,6 +119,11 @@ impl State {
     }
 }
 
+/// Returns when to advance `exchange`. An answer that waits in the socket makes a retry needless.
+fn get_read_deadline(context: &Context, exchange: &Exchange, now: Instant) -> Option<Instant> {
+    exchange.get_deadline().map(|time| context.get_read_horizon(now).defer_timeout(time))
+}
+
 impl Customer {
     /// Resumes the purchases and top-ups that a restart interrupted.
     pub fn resume_purchases(&self, context: &Context) {
@@ -150,7 +155,9 @@ impl Customer {
             .into_iter()
             .for_each(|&deadline| context.environment.schedule_deadline(deadline));
         drop(state);
-        self.advance_exchanges(context, |exchange, now| exchange.get_deadline().is_some_and(|time| time <= now));
+        self.advance_exchanges(context, |exchange, now| {
+            get_read_deadline(context, exchange, now).is_some_and(|time| time <= now)
+        });
     }
 
     /// Makes the device silent, or retries everything that is unanswered.
@@ -187,7 +194,9 @@ impl Customer {
                 changed_ids.push(group_id);
                 self.changes.send_replace(());
             }
-            exchange.get_deadline().into_iter().for_each(|deadline| context.environment.schedule_deadline(deadline));
+            get_read_deadline(context, exchange, now)
+                .into_iter()
+                .for_each(|deadline| context.environment.schedule_deadline(deadline));
         }
         let get_redirect = |(&group_id, exchange): (&GroupId, &Exchange)| Some((group_id, exchange.redirect.clone()?));
         for (group_id, code) in Vec::from_iter(state.exchanges.iter().filter_map(get_redirect)) {

@@ -20,7 +20,7 @@ use crate::directory::{DataDirectory, GroupFile, KEY_FILE_NAME, StateDirectory, 
 use crate::environment::{Environment, Worker};
 use crate::error::Result;
 use crate::failover::Failover;
-use crate::group::{Group, MIN_PAUSE};
+use crate::group::Group;
 use crate::migration::{migrate_block_files, migrate_grow_only_files};
 use crate::node::NodeConfig;
 use crate::proof_carrier::ProofCarrier;
@@ -86,7 +86,7 @@ impl Device {
         if !has_stored_key {
             store_key(&key_path, &secret_key)?;
         }
-        let (clock_offset_ms, counters) = Default::default();
+        let (clock_offset_ms, counters, read_until_us) = Default::default();
         let (state_path, data_path) = (state_directory.get_path(), &config.data_directory);
         let store = Arc::new(DeviceStore::open(state_path, data_path));
         let tickets = Arc::new(TicketFile::open(store.clone(), state_path, data_path));
@@ -106,6 +106,7 @@ impl Device {
             environment,
             clock_offset_ms,
             counters,
+            read_until_us,
         });
         context.directory.recover_new_stores()?;
         let group_ids = context.directory.list_group_ids(GroupFile::Store)?;
@@ -136,11 +137,8 @@ impl Device {
 
     /// Passes `frames`, oldest first, to every group.
     pub fn handle_frames(self: &Arc<Self>, frames: &[Frame]) {
-        let Some(oldest) = frames.first() else { return };
-        // An engine detects a pause of the process by its overdue timer, and must do so before it reads the frames that
-        // the socket buffered meanwhile.
-        if self.context.environment.read_monotonic() - oldest.arrival_time > MIN_PAUSE {
-            self.handle_timeout();
+        if frames.is_empty() {
+            return;
         }
         frames.iter().for_each(|frame| self.context.counters.record_reception(frame.payload));
         // An engine measures the airtime that other groups use from their frames.

@@ -176,6 +176,7 @@ impl Failover {
     ) {
         let (context, earlier_state) = (&device.context, standby.get_till_state());
         let now = context.environment.read_monotonic();
+        standby.set_read_horizon(context.get_read_horizon(now));
         input(standby, now);
         while let Some(transmit) = standby.poll_transmit(now) {
             context.send_frame(group_id, &transmit);

@@ -13,7 +13,8 @@ use tempfile::TempDir;
 
 use self::client::Client;
 use self::environment::DeviceEnvironment;
-use super::node::{Environment, SOCKET_CAPACITY};
+use super::cpu::SOCKET_CAPACITY;
+use super::node::Environment;
 use crate::backend::{Command, NodeSpec, Outcome};
 use crate::process::disk::{copy_directory, measure_directory, recreate_directory};
 

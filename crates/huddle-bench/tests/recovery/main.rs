@@ -17,6 +17,7 @@ mod forged_source;
 mod freshness;
 mod hidden_forks;
 mod latency_limits;
+mod lateness;
 mod message_flood;
 mod one_way;
 mod quiet_groups;

@@ -22,6 +22,7 @@ macro_rules! with_context {
         let $context = &mut $crate::context::Context {
             status: $engine.get_node_status(),
             now: $engine.now,
+            read_horizon: $engine.arrivals.get_read_horizon($engine.now),
             wall_clock: $engine.wall_clock,
             key: $engine.key,
             secret_key: &$engine.secret_key,

@@ -41,7 +41,7 @@ impl Watchdog {
             .or(last_event.filter(|&id| is_unordered(id)).map(|id| (id, node.now, node.ledger.height())))
             .filter(|_| node.progress.get_stall_time().is_some());
         let deadline = watched.map(|(_, since, _)| since + ORDERING_TIMEOUT + ORDERING_TIMEOUT_PERIODS * period);
-        let has_timed_out = context.check_timer(deadline);
+        let has_timed_out = context.check_receive_timer(deadline);
         let is_overdue = has_timed_out && self.is_overdue && self.watched == watched;
         *self = Self { watched, is_overdue, is_chain_broken: false };
         has_timed_out

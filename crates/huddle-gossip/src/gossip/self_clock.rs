@@ -118,7 +118,8 @@ impl Gossip {
 
     /// Returns when the next turn is due. Once its probes have failed, a voter speaks anyway, as the proof of liveness assumes.
     pub(super) fn get_self_clocked_turn_time(&self) -> Instant {
-        self.get_triggered_time().unwrap_or(self.self_clock.event_at + self.get_step_timeout() * MAX_PROBE_COUNT)
+        let timeout = self.self_clock.event_at + self.get_step_timeout() * MAX_PROBE_COUNT;
+        self.get_triggered_time().unwrap_or(self.puller.read_horizon.defer_timeout(timeout))
     }
 
     fn count_failed_probes(&self) -> u32 {
@@ -138,7 +139,7 @@ impl Gossip {
         };
         let sent_at = self.self_clock.event_at.max(self.self_clock.probed_at);
         let time = (sent_at + self.get_step_timeout()).max(needed_at + JITTER + self.get_step_delay());
-        self.get_triggered_time().is_none().then_some(time)
+        self.get_triggered_time().is_none().then(|| self.puller.read_horizon.defer_timeout(time))
     }
 
     pub(super) fn build_prompt_probe(&mut self, now: Instant) -> Pull {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use huddle_types::{GroupId, PeerId, Transmit};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::{FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
+use super::{FrameHandler, NextRead, ReadProgress, ReceivedFrame, Transport, TransportProperties};
 
 /// Limit on received frames that wait for the node.
 const MAX_QUEUED_FRAMES: usize = 1024;
@@ -29,6 +29,9 @@ pub struct HostTransport {
 #[derive(Default)]
 struct Inbox {
     frames: Vec<(PeerId, Instant, Vec<u8>)>,
+    /// While the handler runs, when its frames were taken from `frames`.
+    taken_at: Option<Instant>,
+    overflow_time: Option<Instant>,
     is_closed: bool,
 }
 
@@ -56,13 +59,16 @@ impl HostTransport {
     /// `max_payload_bytes`, the queue is full or the node is closed.
     pub fn deliver_frame(&self, source: PeerId, frame: Vec<u8>) -> bool {
         let mut inbox = self.inbox.lock();
-        let is_accepted = !inbox.is_closed
-            && frame.len() <= self.properties.max_payload_bytes
-            && inbox.frames.len() < MAX_QUEUED_FRAMES
+        if inbox.is_closed || frame.len() > self.properties.max_payload_bytes {
+            return false;
+        }
+        let is_accepted = inbox.frames.len() < MAX_QUEUED_FRAMES
             && inbox.frames.iter().filter(|(peer, ..)| *peer == source).count() < MAX_QUEUED_FRAMES_PER_PEER;
         if is_accepted {
             inbox.frames.push((source, Instant::now(), frame));
             self.inbox_changed.notify_one();
+        } else {
+            inbox.overflow_time = Some(Instant::now());
         }
         is_accepted
     }
@@ -93,9 +99,17 @@ impl Transport for HostTransport {
                     .iter()
                     .map(|&(source, arrival_time, ref payload)| ReceivedFrame { source, arrival_time, payload })
                     .collect();
+                inbox.taken_at = Some(Instant::now());
                 next_read = MutexGuard::unlocked(&mut inbox, || handle_frames(&frames));
+                inbox.taken_at = None;
             }
         }
+    }
+
+    fn get_read_progress(&self) -> Option<ReadProgress> {
+        let inbox = self.inbox.lock();
+        let read_until = inbox.frames.first().map(|&(_, arrival_time, _)| arrival_time);
+        Some(ReadProgress { read_until: inbox.taken_at.or(read_until)?, overflow_time: inbox.overflow_time })
     }
 
     fn close(&self) {

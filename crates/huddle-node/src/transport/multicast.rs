@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
 use super::socket::{Socket, compute_peer_id, create_udp_socket};
-use super::{FrameHandler, NextRead, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
+use super::{FrameHandler, NextRead, ReadProgress, Transport, TransportProperties, UDP_MAX_PAYLOAD_BYTES};
 
 /// Nodes on one host share the receiving port. Each sends from ports of its own, which tell them apart.
 pub(super) struct MulticastTransport {
@@ -205,6 +205,10 @@ impl Transport for MulticastTransport {
             }
             next_read = handle_frames(&[]);
         }
+    }
+
+    fn get_read_progress(&self) -> Option<ReadProgress> {
+        self.get_open_receiver()?.get_read_progress()
     }
 
     fn close(&self) {

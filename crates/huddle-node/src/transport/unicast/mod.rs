@@ -18,7 +18,7 @@ use self::network::Network;
 use self::peers::PROBE_INTERVAL;
 use super::interface::{Interface, REFRESH_INTERVAL, list_interfaces};
 use super::socket::{Datagram, Socket, compute_peer_id};
-use super::{Discovery, FrameHandler, NextRead, ReceivedFrame, Transport, TransportProperties};
+use super::{Discovery, FrameHandler, NextRead, ReadProgress, ReceivedFrame, Transport, TransportProperties};
 
 /// First byte of a datagram that carries a frame.
 const FRAME_PREFIX: u8 = 1;
@@ -151,6 +151,10 @@ impl Transport for UnicastTransport {
 
     fn is_offline(&self) -> bool {
         self.list_local_addresses().is_empty()
+    }
+
+    fn get_read_progress(&self) -> Option<ReadProgress> {
+        self.socket.get_read_progress()
     }
 
     fn close(&self) {
