@@ -17,7 +17,18 @@ The kernel's time does not cover a tunnel that batches, or a paused machine.
 | A relay on each machine that adds the timestamps | Not built. It suits released nodes, but needs the same lag, and doubles the datagrams. |
 | **Measure the excess** | A second model gets the same frames at random times within each second, and `merge` prints both shares. |
 
-An earlier run bounds the effect: on 16 machines at 23 to 37 nodes per core, with the old emulator, 3% of the median channel's frames collided at 21% airtime. Batching errs against the product,
-and the report now shows when it matters. In the unit test, batches of 20 ms make over 30% collide, and the reference stays under 2%.
+In the unit test, batches of 20 ms make over 30% collide, and the reference stays under 2%.
+
+**Wrong guess:** that the excess would be negligible, because an earlier run on 16 machines had only 3% collisions on its median channel. In a rehearsal with 0.5.0 nodes on 16 machines,
+it followed the time that the hypervisor took from the emulator's machine:
+
+| Three peak channels: stolen time, % | Collided, % | Reference, % | p99, s |
+| --- | --- | --- | --- |
+| 1.3 | 5.0 | 2.4 | 1.5 |
+| 8.1 | 11.6 | 5.0 | 3.1 |
+| 18.2 | 13.7 | 4.1 | 2.8 |
+
+So **this part of the artifact remains.** It errs against the product. The run does not separate it from the slowness of the members on the same machines. Timestamps would need a lag as long as the pauses,
+and a lag of 20 ms would triple a busy station's bundles. Until then, give the even shard indices to the machines with the least stolen time.
 
 Nodes still get only the headers of other groups' frames. No scenario key changes that.

@@ -280,6 +280,19 @@ impl GroupClient {
 
     /// Like [`Self::export_statement`]. The file also signs the operator's `challenge`, if there is one.
     pub async fn answer_challenge(&self, challenge: Option<Challenge>) -> Result<StatementView> {
+        self.fetch_statement(challenge).await
+    }
+
+    /// Like [`Self::answer_challenge`], but reads only the file, so that the node may be of release 0.5.0.
+    pub async fn export_statement_file(&self, challenge: Option<Challenge>) -> Result<String> {
+        #[derive(Deserialize)]
+        struct StatementFile {
+            file: String,
+        }
+        Ok(self.fetch_statement::<StatementFile>(challenge).await?.file)
+    }
+
+    async fn fetch_statement<T: serde::de::DeserializeOwned>(&self, challenge: Option<Challenge>) -> Result<T> {
         let query = StatementQuery { challenge: challenge.map(|challenge| challenge.to_string()) };
         fetch_json(self.build_request(Method::GET, "/statement").query(&query)).await
     }

@@ -87,7 +87,7 @@ impl Session {
         // Only the founder holds the vendor's key.
         let challenge = (is_stall && self.is_founder()).then_some(super::settlement::CHALLENGE);
         let export =
-            if self.is_statement_source() { Some(self.client.answer_challenge(challenge).await) } else { None };
+            if self.is_statement_source() { Some(self.client.export_statement_file(challenge).await) } else { None };
         Ok(Audit {
             phase: status.phase,
             head: status.log_head,
@@ -95,7 +95,7 @@ impl Session {
             observed_since_s: self.shard.started_s,
             export_error: export.as_ref().and_then(|result| Some(result.as_ref().err()?.to_string())),
             // The copies of the other tills would only enlarge the result.
-            statement: export.and_then(Result::ok).filter(|_| !is_stall || self.is_founder()).map(|view| view.file),
+            statement: export.and_then(Result::ok).filter(|_| !is_stall || self.is_founder()),
             violations,
         })
     }

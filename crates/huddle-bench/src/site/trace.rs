@@ -35,7 +35,7 @@ struct GroupTrace {
     slow_count: usize,
     /// The slowest of those.
     slowest_payments: Vec<String>,
-    /// The running members that had neither left nor seen the dissolution at the end.
+    /// The running members that had neither left nor seen the dissolution at the end, or whose export failed.
     unfinished_members: Vec<String>,
 }
 
@@ -71,9 +71,12 @@ impl GroupTrace {
             format!("at {:.1} s, stages {:?} ms, {payer} to {payee}", transfer.time_s, stages_us.map(|us| us / 1000))
         };
         let describe_member = |member: &MemberResult| {
-            let audit = member.audit.as_ref().filter(|audit| !matches!(audit.phase, Phase::Dissolved | Phase::Left))?;
+            let audit = member.audit.as_ref().filter(|audit| {
+                audit.export_error.is_some() || !matches!(audit.phase, Phase::Dissolved | Phase::Left)
+            })?;
+            let error = audit.export_error.as_ref().map(|error| format!(", no statement: {error}")).unwrap_or_default();
             let party = describe_party(input, index, member.device, plan.scenario.get_end_s());
-            Some(format!("{party}: {:?} at position {}", audit.phase, audit.head.length))
+            Some(format!("{party}: {:?} at position {}{error}", audit.phase, audit.head.length))
         };
         let behaviors = group.members.iter().filter_map(|member| plan.devices[member.device].behavior);
         Self {
