@@ -65,12 +65,31 @@ pub fn join_group_as(world: &mut World, user: UserId, group: GroupIndex) -> Opti
 
 pub fn leave_group(world: &mut World) -> Option<()> {
     let (user, device, group) = world.choose_membership(|_, status| !has_ended(status))?;
-    world.history.intents.remove(&(user, group));
+    // Staff also leave the stall's failover stalls.
+    let is_failover = |status: &Status| {
+        let origin = status.stall.as_ref().and_then(|stall| stall.failover_for);
+        origin == Some(world.groups[group].id) && !status.is_customer && !has_ended(status)
+    };
+    let failovers = world.list_statuses(device).into_iter().filter(|(_, status)| is_failover(status));
+    let failovers =
+        Vec::from_iter(failovers.map(|(each, _)| (each, world.history.intents.get(&(user, each)).copied())));
+    world
+        .history
+        .intents
+        .retain(|&key, _| key != (user, group) && failovers.iter().all(|&(each, _)| key != (user, each)));
     let leave = |group: &Group| group.leave().and_then(|()| group.get_status());
     // A withdrawn join says nothing about an account that the key has opened elsewhere.
     let status = world.call_group(device, "leave", group, leave)?.ok()?;
     if status.phase != Phase::JoinWithdrawn && !status.is_visit {
         world.history.intents.insert((user, group), (Intent::Leave, false));
+    }
+    for (failover, earlier_intent) in failovers {
+        let intent = match world.query_group(device, failover, Group::get_status).map(|status| status.phase) {
+            Some(Phase::Leaving | Phase::Left) => Some((Intent::Leave, false)),
+            Some(Phase::JoinWithdrawn) | None => None,
+            Some(_) => earlier_intent,
+        };
+        world.history.intents.extend(intent.map(|intent| ((user, failover), intent)));
     }
     Some(())
 }
