@@ -1,6 +1,18 @@
-# Bug 2922: an unprobed `Resume` stalls a group with four of five voters present
+# Bug 2922: a `Resume` just before an outage stalls a group with four of five voters present
 
-- **Found by** the tester of the later fixes to kitties, a model, on real processes. It is open, with no test, and no fix has been tried.
+- **Found by** the tester of the later fixes to kitties, a model, on real processes. It is open.
 - **Steps.** Five vote. A sixth wakes, and within a second two voters leave range. One pays. The payer and the sixth go, and the two return. The sixth gets a vote, and nothing is final. 0.5.0 stalls too.
-- **Cause,** by reading. In `check_quorum`, `is_quorum_in_range` and `is_ordering` both hold for a moment after the quorum has gone.
-- **Proposed fix.** Always probe, and remove the cost of that in another way: [quorum probes](../quorum-probes.md).
+- **Cause.** The quorum goes after the `Resume` is signed and before its roster change is certified. The four complete that change at the revival.
+- **Wrong guess.** The exemption from [probes](../quorum-probes.md) was blamed. A probe only moves the window. These are the delays from the wake to the outage that stall the group,
+  in the device simulation with a link delay of 5 ms, in steps of 40 ms:
+
+  | Rule for the `Resume` | Idle group | 10 payments/s |
+  | --- | --- | --- |
+  | A quorum was heard within 3 s, as now | 160 to 440 ms | 280 to 520 ms |
+  | A quorum is heard after the node is otherwise ready | 160 to 440 ms | 320 to 560 ms |
+  | Always probe | 160 to 440 ms | 440 to 640 ms |
+
+  Both alternatives delay the vote, so neither was kept.
+- **Not tried.** The returning voters could withhold their signatures while those whom they hear are no quorum of the next roster. The group would then order without checkpoints.
+  A voter cannot hear a member that waits for its vote, so that would also block groups which now recover. It needs a ledger rule that cancels a pending checkpoint.
+- **Test.** Expected to fail: `member_that_wakes_as_the_quorum_is_lost_gets_no_vote`. The group continues once the payer or the sixth returns.

@@ -276,3 +276,23 @@ fn stall_ends_if_its_staff_leave_together_while_one_device_is_lost() {
         assert!(have_ended, "gap_ms {gap_ms}, outage_s {outage_s}");
     }
 }
+
+/// Two of five voters go just after a sleeper has woken. A run in which it has its vote by then is no case of the bug.
+#[test]
+#[should_panic(expected = "bug 2922")]
+fn member_that_wakes_as_the_quorum_is_lost_gets_no_vote() {
+    for delay_ms in (100..600).step_by(100) {
+        let mut world = create_kitty_with_latency(0, 6, 5.0);
+        world.request_sleep(&[5]);
+        world.submit_payment(0, 1);
+        world.advance_time(STEP_INTERVAL);
+        world.run_on_group(5, KITTY, Group::wake);
+        world.advance_time(Duration::from_millis(delay_ms));
+        world.set_partition(&[3, 4], Some(1));
+        world.advance_time(STEP_INTERVAL);
+        world.submit_payment(1, 0);
+        world.advance_time(STEP_INTERVAL);
+        let has_vote = world.get_kitty_status(0).voters.len() == 6;
+        assert!(has_vote || world.check_progress(&[0, 2, 3, 4]), "bug 2922: delay_ms {delay_ms}");
+    }
+}
