@@ -1,6 +1,8 @@
-# Bug 2632: an idle group never lists a lost voter that has signed no event
+# Bug 2632: an idle group never listed a lost voter that had signed no event
 
-- **Found by** the clients tester, a model, on real processes. It is open, with no test, and no fix has been tried.
-- **Steps.** In a new kitty of three with one member killed, nobody is missing after 75 s.
-- **Cause,** by reading. `list_missing_voters` keeps a voter with no bound neighbor present while any member is audible.
-- **Proposed fix.** Bind a voter's address at its join.
+- **Found by** the clients tester, a model, on real processes.
+- **Steps.** In a new kitty of three with one member killed, nobody was missing after 75 s.
+- **Cause.** Only an event binds a voter to its address. `list_missing_voters` kept an unbound voter present while any member was audible, and nobody pinged it.
+- **Fix.** A voter with no ordered event is pinged like a former neighbor, and is missing if it does not answer. That needs no address.
+- **Test.** `idle_kitty_lists_a_new_voter_as_missing_exactly_if_it_is_lost`.
+- **Cost.** Until its first event, each member that has not heard such a voter for 4 s per voter of the roster pings it.

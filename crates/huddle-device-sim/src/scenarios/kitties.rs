@@ -229,3 +229,16 @@ fn watchers_learn_that_an_idle_kitty_has_lost_its_quorum() {
     assert_eq!(world.run_on_group(ANN, KITTY, Group::get_status).needed_voter_count, 1);
     assert!(changes.has_changed().unwrap());
 }
+
+/// Bug 2632. The last joiner of an idle kitty has signed no event.
+#[test]
+fn idle_kitty_lists_a_new_voter_as_missing_exactly_if_it_is_lost() {
+    for is_lost in [false, true] {
+        let mut world = form_kitty(3);
+        if is_lost {
+            world.stop_device(world.users[CLEO].device);
+        }
+        let count_needed = |world: &World| world.run_on_group(ANN, KITTY, Group::get_status).needed_voter_count;
+        assert_eq!(world.wait_until(TIMEOUT, |world| count_needed(world) > 0), is_lost);
+    }
+}

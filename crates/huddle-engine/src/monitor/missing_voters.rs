@@ -3,7 +3,7 @@
 use huddle_gossip::Gossip;
 use huddle_types::{Instant, PublicKey, Roster, Voter, VoterId};
 
-use super::Monitor;
+use super::{Monitor, can_detect_silence};
 use crate::node_view::NodeView;
 use crate::presence::STALL_TIMEOUT;
 
@@ -31,8 +31,8 @@ impl<'a> Attendance<'a> {
         }
         let voters = &self.roster.voters;
         let cutoff = progress.get_presence_cutoff(now, voters.len());
-        // A summary names no sender and is not relayed. So an idle voter that is bound to no neighbor, because it has
-        // signed no event or is out of direct range, stays as present as it last was for as long as the group is audible.
+        // A summary names no sender and is not relayed. So an idle voter that has never been in direct range, and
+        // that this node does not ping, stays as present as it last was for as long as the group is audible.
         let is_idle_group_audible = !progress.is_stalled(now) && gossip.get_last_frame_time() >= cutoff;
         // So does a voter whose departure its predecessor would report, because that report wakes the group.
         let has_monitor = |voter: &Voter| {
@@ -43,7 +43,7 @@ impl<'a> Attendance<'a> {
         let is_present = |voter: &Voter, heard_at: Instant| {
             heard_at >= cutoff
                 || is_idle_group_audible
-                    && (gossip.find_neighbor(voter.id).is_none() || has_monitor(voter))
+                    && (!can_detect_silence(self.node, gossip, voter) || has_monitor(voter))
                     && heard_at >= progress.get_presence_cutoff(heard_at, voters.len())
         };
         let is_missing = |voter: &&Voter| {
