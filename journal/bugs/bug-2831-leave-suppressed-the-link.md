@@ -3,6 +3,9 @@
 - **Found by** the kitty tester, a model, on real processes.
 - **Symptom.** All who continued a stalled kitty had run `leave` first. After its revival, another member's partial sum was final. A withdrawal of a pending expense was lost in the same way (bug 2836).
 - **Cause.** The `Leave` was signed during the stall, and a closed account can sign no link.
-- **Fix.** Partial. In a roster of four or more, a voter signs its `Leave` only after a quorum has answered, so links pass it.
-- **Test.** `link_and_withdrawal_pass_the_pending_leaves_of_all_who_continue`. Expected to fail: `link_passes_the_pending_leaves_in_a_kitty_of_three`.
-- **Open** for smaller rosters and for members without a vote. Probing in `check_departure` repairs the former, but `voter_whose_leave_is_signed_is_not_voting_after_a_refused_rejoin` relies on a `Leave` that is signed without a quorum. Probing for non-voters made two scenarios time out.
+- **Fix.** Every member of a kitty signs its `Leave` only after a quorum has ordered its [probe](../quorum-probes.md), so links pass it. At first only the voters of a roster of four or more did.
+- **Failed attempt.** Probing made members without a vote wait for good, because only the probe of a `Resume` was told that its `Barrier` was ordered.
+- **Tests.** `link_and_withdrawal_pass_the_pending_leaves_of_all_who_continue`, `link_passes_the_pending_leaves_in_a_kitty_of_three` and `link_passes_the_pending_leaves_of_members_without_a_vote`.
+  `voter_whose_leave_is_signed_is_not_voting_after_a_refused_rejoin` now waits for the signed `Leave` before it cuts the link.
+- **Cost.** Such a leave takes one more ordering, and waits on its device while there is no quorum.
+- **Limit.** If the quorum goes between the probe and the ordering of the `Leave`, that member can sign no link either. Any other member who continues does.

@@ -10,6 +10,7 @@ use super::{Membership, ProbeInputs, find_pending_operation};
 use crate::context::{Context, Effect};
 use crate::node_view::NodeView;
 use crate::outbox::{Outbox, SubmissionIndex};
+use crate::pending_pool::exchange::can_hold_entries;
 use crate::planner::Planner;
 
 /// The interval between `Resume` entries above the ledger's rate limit. In an idle group only they advance its block time.
@@ -114,8 +115,10 @@ impl Membership {
     pub fn check_departure(&mut self, context: &mut Context, outbox: &mut Outbox, inputs: &mut ProbeInputs) -> bool {
         let (node, roster) = (context.node(), context.ledger.roster());
         let is_in_quorum = node.status.signing_voter.is_some() && !inputs.is_chain_broken;
+        // No link to a continuation can follow a signed `Leave`, so a kitty's member signs none during a stall.
+        let may_continue = node.local.is_leaving && can_hold_entries(node) && !node.is_sole_voter();
         // If the quorum is the whole roster, the certificate of the change shows that each remaining voter is present.
-        if !is_in_quorum || roster.get_quorum() == roster.voters.len() {
+        if !may_continue && (!is_in_quorum || roster.get_quorum() == roster.voters.len()) {
             return true;
         }
         // A stall passes its vote on or dissolves only from one open voter. An absent one would keep all leavers in the roster.

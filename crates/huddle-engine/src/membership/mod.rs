@@ -129,6 +129,7 @@ impl Membership {
     /// Records that `operation` of this node's account is ordered.
     pub fn record_ordered_entry(&mut self, operation: &Operation) {
         self.resume_probe.record_ordered_entry(operation);
+        self.departure_probe.record_ordered_entry(operation);
     }
 
     /// Starts fetching the entries since the leave, and returns true, if this node has left and is not fetching them.

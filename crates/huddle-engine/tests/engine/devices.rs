@@ -1141,7 +1141,12 @@ fn voter_whose_leave_is_signed_is_not_voting_after_a_refused_rejoin() {
     network.wait_for_phase(1, Phase::Voting);
     let (group, key) = (invite.genesis.compute_group_id(), derive_key(0).get_public_key());
     let used_admission = huddle_types::Admission::from_invite(&group, &key, &invite.secret.unwrap());
+    network.run_for(Duration::from_secs(1));
     network.devices[0].engine.leave(network.now).unwrap();
+    // The `Leave` follows a probe of the quorum, and is the only entry that has no position.
+    let has_unordered_entry =
+        |engine: &Engine| engine.list_recent_events(8).iter().any(|event| event.entry_count > 0 && !event.is_ordered);
+    network.wait_until(0, has_unordered_entry);
     network.run_with_filter(Duration::from_secs(1), |_, _| false);
     network.devices[0].engine.rejoin(network.now, "", used_admission).unwrap();
     network.wait_until(0, |engine| {

@@ -1,5 +1,7 @@
 //! A sum is final only if it holds every group that its inputs name.
 
+use std::time::Duration;
+
 use huddle_engine::{DebtReport, DebtsView, Guest, Participant, Phase, Request, SubmissionState};
 use huddle_ledger::{Proof, verify_proof_file};
 use huddle_node::Group;
@@ -170,7 +172,7 @@ fn continue_tries_every_entry_and_fails_if_one_is_not_entered() {
         for index in 0..payment_count {
             let request = Request::Transfer { payee: world.users[BEN].key, amount: 1, reference: String::new() };
             world.submit_request(ANN, KITTY, &format!("pay{index}"), request);
-            world.advance_time(std::time::Duration::from_millis(200));
+            world.advance_time(Duration::from_millis(200));
         }
         for _ in 0..2 {
             assert_eq!(world.try_continue(ANN, KITTY), Err("entries_not_entered"));
@@ -215,14 +217,14 @@ fn statement_of_another_kitty_does_not_stand_in_for_the_first_group() {
 }
 
 /// Ann and Ben leave, continue and withdraw Ben's pending expense. Returns Cleo's view of Ben after the revival.
-fn leave_before_continuation(member_count: usize) -> (i64, bool) {
-    let mut world = form_kitty(member_count);
+fn leave_before_continuation(mut world: World) -> (i64, bool) {
     world.set_partition(&[ANN, BEN], Some(1));
     world.submit_split(BEN, KITTY, "lunch", 40, &[BEN, CLEO]);
     [ANN, BEN].into_iter().for_each(|user| world.run_on_group(user, KITTY, Group::leave));
     world.advance_time(TIMEOUT);
     let continuation = world.continue_with_ben();
-    let withdrawal = world.read_debts(BEN, continuation).expenses[0].cancel_request.clone().unwrap();
+    let mut expenses = world.read_debts(BEN, continuation).expenses.into_iter();
+    let withdrawal = expenses.find(|expense| expense.reference == "lunch").unwrap().cancel_request.unwrap();
     world.submit_request(BEN, continuation, "cancel", withdrawal);
     world.advance_time(TIMEOUT);
     world.set_partition(&[ANN, BEN], None);
@@ -233,13 +235,35 @@ fn leave_before_continuation(member_count: usize) -> (i64, bool) {
 /// Bugs 2831 and 2836.
 #[test]
 fn link_and_withdrawal_pass_the_pending_leaves_of_all_who_continue() {
-    assert_eq!([4, 5].map(leave_before_continuation), [(0, true); 2]);
+    assert_eq!([4, 5].map(form_kitty).map(leave_before_continuation), [(0, true); 2]);
 }
 
+/// Bugs 2831 and 2836.
 #[test]
-#[should_panic(expected = "bug 2831")]
 fn link_passes_the_pending_leaves_in_a_kitty_of_three() {
-    assert!(leave_before_continuation(3).1, "bug 2831");
+    assert_eq!(leave_before_continuation(form_kitty(3)), (0, true));
+}
+
+/// Bugs 2831 and 2836.
+#[test]
+fn link_passes_the_pending_leaves_of_members_without_a_vote() {
+    let mut world = form_kitty(7);
+    world.set_partition(&[ANN, BEN], Some(1));
+    world.submit_split(CLEO, KITTY, "busy", 2, &[CLEO, DEV]);
+    world.expect_within_timeout(|world| world.run_on_group(CLEO, KITTY, Group::get_status).voter_count == 5);
+    // Ann and Ben fetch the roster, and are cut off before they have asked for a vote.
+    for user in [ANN, BEN] {
+        world.set_partition(&[user], None);
+        let deadline = world.scheduler.get_time() + TIMEOUT;
+        while world.run_on_group(user, KITTY, Group::get_status).phase == Phase::Voting {
+            assert!(world.scheduler.get_time() < deadline);
+            world.advance_time(Duration::from_millis(1));
+        }
+        world.set_partition(&[user], Some(1));
+        world.advance_time(TIMEOUT);
+    }
+    assert_eq!(world.run_on_group(CLEO, KITTY, Group::get_status).voter_count, 5);
+    assert_eq!(leave_before_continuation(world), (0, true));
 }
 
 #[test]
