@@ -1,8 +1,11 @@
-# Bug 2837: an expense that `debts` counted from an unordered event is dropped
+# Bug 2837: an expense that `debts` counted from an unordered event was dropped
 
 - **Found by** the kitty tester, a model, on real processes.
 - **Symptom.** Ann's provisional view counted Ben's expense. Ben went within 3 s, the others suspended both, and the closed kitty lacked it.
-- **Cause.** An author signs a portable run only once it has detected the stall. Until then the entry is only in its event, which ends with its voter id.
-- **Fix.** None. Not counting such entries hides expenses from phones that are awake only briefly, and fails `every_phone_sees_every_expense_although_only_two_are_ever_awake`. Signing a portable run with every entry would cost airtime in a running group.
-- **Test.** Expected to fail: `expense_that_another_member_has_counted_outlasts_its_event`.
-- **Open.** The author's phone still submits the expense if it returns before the dissolution.
+- **Cause.** An author signed a portable run only once it had detected the stall. Until then the entry was only in its event, which ends with its voter id.
+- **Fix.** An event with an expense, a deposit, a decline or a carried entry also holds a signed run of it. Before a node shows its debts, it stores the signed runs of the unordered events.
+- **Not chosen.** Not counting such entries hides expenses from phones that are awake only briefly, and fails `every_phone_sees_every_expense_although_only_two_are_ever_awake`.
+  A run with every payment would add a key, a digest and a signature to the usual event of a busy group.
+- **Test.** `expense_that_another_member_has_counted_outlasts_its_event`.
+- **Cost.** Such an event holds the entry twice, and one more key and signature.
+- **Limit.** A voter's plain payment can still leave another member's provisional view in this way. Its author's phone submits it if it returns before the dissolution.

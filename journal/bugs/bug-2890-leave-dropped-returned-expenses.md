@@ -2,7 +2,11 @@
 
 - **Found by** the membership tester, a model, on real processes.
 - **Symptom.** Ann restored a backup, got three pending expenses back from Ben, and left. One to three of them never counted.
-- **Cause.** The `Leave` did not wait for the entries that the store had yet to sign again (bug 2600).
-- **Fix.** It waits for them, unless no voter holds the account's history.
-- **Test.** `restored_author_signs_its_exchanged_expenses_again_before_it_leaves`. Expected to fail: `restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds`.
-- **Open** if the store asks to leave within about 3 s of its restore. A restore that meets the quorum as soon, without a leave, was not tested. Presumably it has not got the entries back when it takes their nonces.
+- **Cause.** The `Leave` did not wait for the entries that the store had yet to sign again (bug 2600). And a store that met the quorum at once took their first nonce before
+  it had got them back, so the holder dropped them.
+- **Fix.** The `Leave` waits for them, unless no voter holds the account's history. A restored store in a kitty also asks its neighbors for its account's runs before it signs
+  anything, until three queries have brought no new one. A neighbor answers that even while its group is ordering.
+- **Not chosen.** Holders could keep displaced runs for their author. A leaver would still have to wait for them, and could not tell them from replayed ones without searching its history.
+- **Tests.** `restored_author_signs_its_exchanged_expenses_again_before_it_leaves` and `restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds`.
+- **Cost.** The first entry after a restore waits for three times 250 ms and a round trip.
+- **Limit.** A holder that is out of range then is not asked, and drops the runs once it sees that entry.

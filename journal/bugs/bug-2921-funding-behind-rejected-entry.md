@@ -1,6 +1,7 @@
-# Bug 2921: a pending payment is omitted if its funder has an earlier invalid one
+# Bug 2921: a pending payment was omitted if its funder had an earlier invalid one
 
-- **Found by** the tester of the later fixes to kitties, a model, on real processes. It is open, with no test, and no fix has been tried.
-- **Steps.** With a limit of 40 and no quorum, Ben pays Cat 500 and Ann 30, and Ann pays Cat 60. `debts` omits the 60, and `continue` keeps failing.
-- **Cause,** by reading. The last pass of `ProvisionalLedger::new` rejects by account id.
-- **Proposed fix.** Reject one blocked entry, and repeat the loop.
+- **Found by** the tester of the later fixes to kitties, a model, on real processes.
+- **Steps.** With a limit of 40 and no quorum, Ben pays Cat 500 and Ann 30, and Ann pays Cat 60. `debts` omitted the 60, and `continue` kept failing.
+- **Cause.** The last pass of `ProvisionalLedger::new` rejected the waiting entries by account id.
+- **Fix.** It first rejects those that the remaining entries cannot fund, and then lets the others continue. Rejecting any one entry at a time would have picked Ann's.
+- **Test.** `payment_counts_although_its_funder_has_an_earlier_invalid_one`.

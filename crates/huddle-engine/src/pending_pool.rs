@@ -3,13 +3,16 @@
 //! Invariants:
 //! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries.
 //! - A held run has no effect until a voter's event orders it, exactly as if its author had sent it.
-//! - Only a node without a quorum sends summaries unasked, and a node whose group is ordering answers none.
+//! - Only a restored store or a node without a quorum sends summaries unasked. A node that is ordering answers only the former.
 //!
 //! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
 //! replies with its own summary. A holder that cannot order sends its runs unasked once the group may have a quorum.
 
+mod dissolution;
 pub(crate) mod exchange;
 mod lost_entries;
+pub(crate) mod portable_runs;
+mod restore_query;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,7 +25,9 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::dissolution::DissolutionNotice;
 use self::lost_entries::LostEntries;
+use self::restore_query::RestoreQuery;
 use crate::outbox::{ChainHead, Outbox};
 use crate::presence::STALL_TIMEOUT;
 
@@ -78,6 +83,8 @@ pub(crate) struct PendingPool {
     pruned_length: u64,
     /// The runs that a neighbor lacks.
     requested: BTreeSet<(AccountId, Nonce)>,
+    /// Whether one of them is for a [restored store](restore_query), whose summary names only its own account.
+    is_queried: bool,
     /// Whether a neighbor holds a run that this node lacks.
     is_behind: bool,
     reply_at: Option<Instant>,
@@ -90,6 +97,8 @@ pub(crate) struct PendingPool {
     /// When this node, which cannot order items, next sends its runs to the voters.
     offer_at: Option<Instant>,
     pub lost_entries: LostEntries,
+    pub dissolution: DissolutionNotice,
+    pub restore_query: RestoreQuery,
 }
 
 fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
@@ -100,6 +109,14 @@ fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
 /// A draw would hold ticket value, and a purchase has a deadline.
 fn can_share(operation: &Operation) -> bool {
     !matches!(operation, Operation::Purchase(_) | Operation::PurchaseRefund(_)) && operation.get_draws().is_empty()
+}
+
+/// Removes the entries from `end_nonce` on, which must not precede the first.
+fn truncate_run(run: &mut Entries, end_nonce: Nonce) {
+    let count = run.operations.len().min((end_nonce - run.first_nonce) as usize);
+    run.spent_total -= run.operations.drain(count..).map(|each| each.get_debit()).sum::<u64>();
+    run.tags.truncate(count);
+    run.conditions.retain(|&(index, _)| usize::from(index) < count);
 }
 
 /// Returns the time for which each sent byte keeps this node quiet. `member_count` includes this node.
@@ -182,6 +199,9 @@ impl PendingPool {
 
     /// Drops the runs whose nonces are consumed, or that no longer continue their account's chain.
     pub fn prune_runs(&mut self, ledger: &Ledger) {
+        if self.runs.is_empty() {
+            self.dissolution.expire_notice(ledger);
+        }
         if std::mem::replace(&mut self.pruned_length, ledger.log().length()) == ledger.log().length() {
             return;
         }
@@ -232,10 +252,7 @@ impl PendingPool {
             && first_nonce < end
             && let Some(mut entries) = outbox.build_entries(Some(account), first_nonce, MAX_BATCH_BYTES)
         {
-            let count = entries.operations.len().min((end - first_nonce) as usize);
-            entries.spent_total -= entries.operations.drain(count..).map(|each| each.get_debit()).sum::<u64>();
-            entries.tags.truncate(count);
-            entries.conditions.retain(|&(index, _)| usize::from(index) < count);
+            truncate_run(&mut entries, end);
             if !self.insert_run(ledger, SignedEntries::sign(ledger.group(), entries, key), |_| true) {
                 return;
             }
@@ -267,6 +284,7 @@ impl PendingPool {
                         && let Some((head, entries)) = own_run
                     {
                         self.lost_entries.add_run(head, &entries);
+                        self.restore_query.record_answer();
                     }
                 }
             }
@@ -283,6 +301,7 @@ impl PendingPool {
                         self.requested.extend(lacking.map(|(key, _)| key));
                     }
                 }
+                self.is_queried |= ends.len() == 1;
                 if is_equal {
                     self.summary_at = now + SUMMARY_INTERVAL;
                 } else {
@@ -301,7 +320,8 @@ impl PendingPool {
         quorum: QuorumState,
         byte_interval: Duration,
     ) -> Option<PendingMessage> {
-        if quorum == QuorumState::Ordering {
+        self.is_queried &= !self.requested.is_empty();
+        if quorum == QuorumState::Ordering && !self.is_queried {
             (self.requested, self.is_behind, self.reply_at) = Default::default();
         }
         if self.poll_timeout(quorum, byte_interval).is_none_or(|time| time > now) {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use huddle_types::{
-    AccountId, ArchivedAccount, DebitEvidence, Entries, EntryRecord, EntryTag, Hash, Join, Operation, PublicKey,
-    Signature,
+    AccountId, Amount, ArchivedAccount, DebitEvidence, Entries, EntryRecord, EntryTag, Hash, Join, Operation,
+    PublicKey, Signature,
 };
 
 use crate::Ledger;
@@ -36,20 +36,52 @@ impl ProvisionalLedger {
         let mut by_account: BTreeMap<AccountId, Vec<&Entries>> = BTreeMap::new();
         runs.into_iter().for_each(|(account, run)| by_account.entry(account).or_default().push(run));
         let mut provisional = Self { ledger: ledger.clone(), entries: Vec::new() };
-        while provisional.execute_runs(&by_account, true) {}
+        while provisional.execute_runs(&by_account) {}
         joins.iter().for_each(|(key, join)| provisional.execute_join(key, join));
-        while provisional.execute_runs(&by_account, true) {}
-        provisional.execute_runs(&by_account, false);
+        while provisional.execute_runs(&by_account) || provisional.reject_waiting_entries(&by_account) {}
         provisional
     }
 
-    /// Returns whether any run consumed a nonce.
-    fn execute_runs(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>, stops_at_rejection: bool) -> bool {
+    /// Executes each account's entries up to the first that would be rejected. Returns whether any consumed a nonce.
+    fn execute_runs(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>) -> bool {
         let log_length = self.ledger.log().length();
         for (&account, runs) in by_account {
-            while runs.iter().any(|run| self.execute_run(account, run, stops_at_rejection)) {}
+            while runs.iter().any(|run| self.execute_run(account, run, false)) {}
         }
         self.ledger.log().length() > log_length
+    }
+
+    /// Rejects each account's next entry unless the remaining entries may still fund it. If they may fund all, it rejects one.
+    /// Returns false if no entry remains.
+    fn reject_waiting_entries(&mut self, by_account: &BTreeMap<AccountId, Vec<&Entries>>) -> bool {
+        let (mut debits, mut credits) = (BTreeMap::new(), BTreeMap::<AccountId, i128>::new());
+        for (&id, runs) in by_account {
+            let Some(account) = self.ledger.get_account(id) else { continue };
+            let entries = runs.iter().flat_map(|run| run.get_nonces().zip(&run.operations)).collect::<Vec<_>>();
+            let remaining = entries.into_iter().rev().filter(|&(nonce, _)| nonce >= account.next_nonce);
+            let remaining = BTreeMap::from_iter(remaining);
+            debits.extend(remaining.get(&account.next_nonce).map(|next| (id, (next.get_debit(), account.balance))));
+            for (payee, amount) in remaining.into_values().filter_map(|operation| self.find_credit(operation)) {
+                *credits.entry(payee).or_default() += i128::from(amount);
+            }
+        }
+        let may_be_funded = |id: &AccountId| {
+            let (debit, balance) = debits[id];
+            let shortfall = i128::from(debit) - i128::from(balance) - i128::from(self.ledger.genesis().credit_limit);
+            credits.get(id).is_some_and(|&credit| (1..=credit).contains(&shortfall))
+        };
+        let (fundable, unfundable): (Vec<_>, Vec<_>) = debits.keys().copied().partition(may_be_funded);
+        let mut reject_entry = |id: AccountId| by_account[&id].iter().any(|run| self.execute_run(id, run, true));
+        unfundable.into_iter().filter(|&id| reject_entry(id)).count() > 0 || fundable.into_iter().any(reject_entry)
+    }
+
+    /// Returns the account whose balance `operation` would raise, and the amount.
+    fn find_credit(&self, operation: &Operation) -> Option<(AccountId, Amount)> {
+        match operation {
+            Operation::Transfer(transfer) => Some((transfer.payee, transfer.amount)),
+            Operation::Deposit(deposit) => Some((self.ledger.find_account_id(&deposit.payee)?, deposit.amount)),
+            _ => None,
+        }
     }
 
     /// The nonce of a former member's join stays unused, because its run consumes that.
@@ -74,12 +106,14 @@ impl ProvisionalLedger {
     pub fn execute_unsigned_entry(&mut self, account: AccountId, tag: EntryTag, operation: Operation) {
         let Some(state) = self.ledger.get_account(account) else { return };
         let run = Entries { tags: vec![tag], ..Entries::new(state.next_nonce, state.spent_total, vec![operation]) };
-        self.execute_run(account, &run, false);
+        self.execute_run(account, &run, true);
     }
 
+    /// Executes `run` up to an entry that would be rejected, other than its first if `can_reject_first`.
+    ///
     /// Returns whether `run` consumed a nonce. Other entries than those that affect debts have no further effect, or a
     /// pending `Leave` or `Dissolve` would reject the entries of the accounts with higher ids.
-    fn execute_run(&mut self, account: AccountId, run: &Entries, stops_at_rejection: bool) -> bool {
+    fn execute_run(&mut self, account: AccountId, run: &Entries, can_reject_first: bool) -> bool {
         let ledger = &mut self.ledger;
         let Some(state) = ledger.get_account(account).filter(|state| !state.is_expelled() && !ledger.is_dissolved())
         else {
@@ -97,7 +131,7 @@ impl ProvisionalLedger {
                 ledger.check_operation(account, operation).is_ok()
                     && run.iter_conditions(nonce).all(|condition| ledger.check_condition(&key, condition).is_ok())
             };
-            if stops_at_rejection && affects_debts(operation) && !is_valid() {
+            if (has_executed || !can_reject_first) && affects_debts(operation) && !is_valid() {
                 break;
             }
             has_executed = true;

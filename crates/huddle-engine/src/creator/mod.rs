@@ -16,6 +16,7 @@ use crate::carry::ItemQueue;
 use crate::context::Context;
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
+use crate::pending_pool::portable_runs::sign_portable_run;
 
 /// Bounds the events that a voter creates while it lags.
 const MAX_LAGGING_EVENT_COUNT: Sequence = 40;
@@ -232,9 +233,10 @@ impl EventCreator {
             outbox.build_entries(node.get_own_account(), self.unsent_nonce, self.budget.compute_entry_budget(node));
         self.budget.record_own_entries(entries.as_ref().map_or(0, codec::get_encoded_size));
         if let Some(entries) = entries {
-            let end_nonce = entries.get_nonces().end;
+            let (end_nonce, portable_run) = (entries.get_nonces().end, sign_portable_run(node, outbox, &entries));
             if payload.try_push(Item::Own(entries)).is_ok() {
                 self.unsent_nonce = end_nonce;
+                portable_run.map(|run| payload.try_push(run));
             }
         }
         payload

@@ -37,13 +37,13 @@ pub(crate) fn can_hold_entries(node: NodeView) -> bool {
     node.has_ledger() && node.get_vendor_key().is_none() && !node.is_customer()
 }
 
-fn has_small_roster(node: NodeView) -> bool {
+pub(super) fn has_small_roster(node: NodeView) -> bool {
     node.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
 }
 
-/// Returns this node's index in the roster, if it should submit runs now.
-fn find_own_index(node: NodeView) -> Option<usize> {
-    let can_order = has_small_roster(node) || node.status.is_current && !node.progress.is_stalled(node.now);
+/// Returns this node's index in the roster, if it should submit runs now. If `is_urgent`, it does so during a stall too.
+fn find_own_index(node: NodeView, is_urgent: bool) -> Option<usize> {
+    let can_order = is_urgent || node.status.is_current && !node.progress.is_stalled(node.now);
     node.ledger.roster().find_index(node.status.signing_voter.filter(|_| can_order)?)
 }
 
@@ -69,7 +69,7 @@ impl PendingPool {
         }
     }
 
-    fn save_entries(&mut self, context: &mut Context) {
+    pub(super) fn save_entries(&mut self, context: &mut Context) {
         if self.save_changes(context.store) {
             context.push_effect(Effect::DelayedSync);
         }
@@ -103,8 +103,9 @@ impl PendingPool {
         }
         context.set_deadline(self.poll_timeout(quorum, byte_interval));
         let node = context.node();
-        let is_offer_needed =
-            quorum != QuorumState::Missing && !node.progress.is_stalled(node.now) && find_own_index(node).is_none();
+        let is_offer_needed = quorum != QuorumState::Missing
+            && !node.progress.is_stalled(node.now)
+            && find_own_index(node, self.is_submission_urgent(node)).is_none();
         if let Some(message) = self.poll_offer(context.now, node.get_own_id(), is_offer_needed, byte_interval) {
             context.increment_counter("sent_pending_messages");
             context.send_message(Recipient::Neighbors, Message::Pending(message));
@@ -113,11 +114,17 @@ impl PendingPool {
         self.submit_entries(context, inputs);
     }
 
-    /// Puts the runs of absent members into this voter's events. In a large roster the voters take turns, in another order for
-    /// each account. In a small one each does so at once, so that its runs precede the barrier of any dissolution.
+    /// Returns whether this voter's runs must be in its next event, so that they precede a dissolution.
+    fn is_submission_urgent(&self, node: NodeView) -> bool {
+        has_small_roster(node) || self.dissolution.is_received()
+    }
+
+    /// Puts the runs of absent members into this voter's events. Unless that is urgent, the voters take turns, in another order
+    /// for each account.
     fn submit_entries(&mut self, context: &mut Context, inputs: &ExchangeInputs) {
         let (node, voter_count) = (context.node(), context.ledger.roster().voters.len());
-        let get_delay = find_own_index(node).map(|own_index| {
+        let is_urgent = self.is_submission_urgent(node);
+        let get_delay = find_own_index(node, is_urgent).map(|own_index| {
             let mut carried_ends = BTreeMap::<AccountId, Nonce>::new();
             for (account, item) in iter_unordered_runs(inputs.consensus, node.ledger) {
                 let end = carried_ends.entry(account).or_default();
@@ -125,7 +132,7 @@ impl PendingPool {
             }
             move |account: AccountId, end: Nonce| match carried_ends.get(&account) {
                 _ if account == node.get_own_id() => None,
-                carried_end if has_small_roster(node) => (carried_end < Some(&end)).then_some(Duration::ZERO),
+                carried_end if is_urgent => (carried_end < Some(&end)).then_some(Duration::ZERO),
                 None => Some(inputs.carrier_delay * (2 + ((own_index + account.0 as usize) % voter_count) as u32)),
                 Some(_) => None,
             }

@@ -215,10 +215,10 @@ fn restored_author_signs_its_exchanged_expenses_again_before_it_leaves() {
     assert_eq!([3, 4, 7].map(|member_count| leave_after_restore(member_count, EXCHANGE_TIME)), [(-60, false); 3]);
 }
 
+/// Bug 2890.
 #[test]
-#[should_panic(expected = "bug 2890")]
 fn restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds() {
-    assert_eq!(leave_after_restore(7, Duration::ZERO), (-60, false), "bug 2890");
+    assert_eq!([3, 4, 7, 10].map(|member_count| leave_after_restore(member_count, Duration::ZERO)), [(-60, false); 4]);
 }
 
 /// Bug 2601.
@@ -270,19 +270,18 @@ fn dissolution_at_the_revival_follows_the_expenses_that_another_voter_holds() {
     }
 }
 
+/// Bugs 2760 and 2830.
 #[test]
-#[should_panic(expected = "bug 2760")]
 fn dissolution_follows_the_expenses_that_another_of_ten_voters_holds() {
     for holder in CLEO..8 {
-        let (net, is_provisional) = dissolve_at_revival(10, holder, 400);
-        assert!(!is_provisional);
-        assert_eq!(net, 40, "bug 2760");
+        for delay_ms in [0, 400, 5000] {
+            assert_eq!(dissolve_at_revival(10, holder, delay_ms), (40, false), "holder {holder}, {delay_ms} ms");
+        }
     }
 }
 
 /// Bug 2837. Ben goes as soon as Ann counts his expense, and the others then suspend both.
 #[test]
-#[should_panic(expected = "bug 2837")]
 fn expense_that_another_member_has_counted_outlasts_its_event() {
     let mut world = form_kitty(7);
     world.set_partition(&[ANN, BEN], Some(1));
@@ -296,7 +295,7 @@ fn expense_that_another_member_has_counted_outlasts_its_event() {
     world.submit_split(CLEO, KITTY, "busy", 2, &[CLEO, DEV]);
     world.expect_within_timeout(|world| world.run_on_group(CLEO, KITTY, Group::get_status).voter_count == 5);
     revive_without_ben(&mut world);
-    assert_eq!(world.read_net(CLEO, BEN), (20, false), "bug 2837");
+    assert_eq!(world.read_net(CLEO, BEN), (20, false));
 }
 
 /// Bug 2833.
@@ -315,4 +314,22 @@ fn payment_that_another_pending_one_funds_counts_and_an_unfunded_one_is_reported
     world.advance_time(EXCHANGE_TIME);
     assert_eq!(world.try_continue(ANN, KITTY), Ok(()));
     assert_eq!(world.read_debts(ANN, KITTY).carried_entries.len(), 1);
+}
+
+/// Bug 2921.
+#[test]
+fn payment_counts_although_its_funder_has_an_earlier_invalid_one() {
+    for (funder, payer) in [(BEN, ANN), (ANN, BEN)] {
+        let mut world = lose_quorum();
+        let limit = world.run_on_group(ANN, KITTY, Group::get_status).settings.credit_limit;
+        let payments =
+            [(funder, CLEO, limit + 500), (funder, payer, 30), (payer, CLEO, limit + 20), (payer, funder, 1)];
+        for (index, (sender, payee, amount)) in payments.into_iter().enumerate() {
+            let request = Request::Transfer { payee: world.users[payee].key, amount, reference: String::new() };
+            world.submit_request(sender, KITTY, &format!("pay{index}"), request);
+            world.advance_time(EXCHANGE_TIME);
+        }
+        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, CLEO)), [(limit as i64 + 20, true); 2]);
+        assert_eq!(world.try_continue(payer, KITTY), Ok(()));
+    }
 }

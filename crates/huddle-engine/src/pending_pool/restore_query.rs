@@ -1,0 +1,55 @@
+//! Asks the neighbors for a lost store's pending entries, before the store that replaces it takes their first nonce.
+//!
+//! Once an entry of this store is ordered, every holder drops those runs, and [`super::lost_entries`] cannot get them.
+
+use std::time::Duration;
+
+use huddle_link::Recipient;
+use huddle_types::Instant;
+
+use super::exchange::can_hold_entries;
+use super::{MAX_REPLY_DELAY, PendingMessage, PendingPool, iter_members};
+use crate::context::Context;
+use crate::message::Message;
+
+/// The query ends after this many summaries have brought no new run. A holder cannot be told from a member that holds nothing,
+/// so there is no last answer.
+const UNANSWERED_QUERY_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct RestoreQuery {
+    unanswered_count: u32,
+    next_time: Instant,
+    is_finished: bool,
+}
+
+impl RestoreQuery {
+    pub(super) fn record_answer(&mut self) {
+        self.unanswered_count = 0;
+    }
+}
+
+impl PendingPool {
+    /// Sends the query that is due. Returns when to call it again, or `None` if this store may sign entries.
+    pub fn query_lost_entries(&mut self, context: &mut Context, round_trip: Duration) -> Option<Instant> {
+        let node = context.node();
+        let is_needed = node.status.is_restored
+            && !node.status.is_verified
+            && !self.restore_query.is_finished
+            && can_hold_entries(node)
+            && iter_members(node.ledger).nth(1).is_some();
+        let account = node.get_own_account().filter(|account| is_needed && account.is_open())?;
+        if node.now >= self.restore_query.next_time {
+            if self.restore_query.unanswered_count == UNANSWERED_QUERY_COUNT {
+                self.restore_query.is_finished = true;
+                return None;
+            }
+            self.restore_query.unanswered_count += 1;
+            self.restore_query.next_time = node.now + MAX_REPLY_DELAY + round_trip;
+            self.prune_runs(node.ledger);
+            let summary = PendingMessage::Summary(vec![(account.id, self.compute_head(account).nonce)]);
+            context.send_message(Recipient::Neighbors, Message::Pending(summary));
+        }
+        Some(self.restore_query.next_time)
+    }
+}
