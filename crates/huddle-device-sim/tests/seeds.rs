@@ -99,9 +99,14 @@ fn devices_converge_after_a_lost_record_a_second_device_or_a_clock_step() {
     }
 }
 
-/// A sole voter restores a backup from before every held certificate. A change can redraw the seed.
+/// Bug 3140. A change to the protocol or to the simulation redraws this seed.
 #[test]
-#[should_panic(expected = "bug 1595")]
+fn leave_of_a_stall_replaces_the_join_of_its_failover_stall() {
+    assert_eq!(run_seed(300_002_397).violations, Default::default());
+}
+
+/// Bug 1595. A sole voter restores a backup from before every held certificate. A change can redraw the seed.
+#[test]
 fn sole_voter_that_restores_an_old_backup_says_that_its_group_has_stopped() {
-    assert!(run_seed(105_009_608).violations.is_empty(), "bug 1595: the seed does not converge");
+    assert_eq!(run_seed(105_009_608).violations, Default::default());
 }
