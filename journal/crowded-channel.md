@@ -83,3 +83,39 @@ At `e80cadb9`, which also has other changes to quiet groups and catch-up:
 - `two_peaks` had a p99 of 1.5 s in 40 s of load on seed 1. A lone group's rules did not change.
 
 **Wrong guesses:** that pulls were too frequent, that messages needed a lower limit, and that the festival's channels failed as the bug's test does. At 6 Mbit/s the simulator showed starvation, not collisions.
+
+## Recheck on the corrected emulator
+
+[Bug 2501](bugs/bug-2501-emulator-made-collisions.md) made most collisions of the real runs. The rules above were chosen in the simulator, which never had that bug, but the real runs had prompted and confirmed them.
+So each was switched off in a temporary build of `5d19c8bd`. Cells are one run per seed.
+
+- **T:** turns count four times. **P:** other datagrams count twice, with the release after 0.8 s. **C:** the least charge shrinks. **S:** servers divide the stream.
+
+| Real: `one_channel.sh` for 50 s, 80 nodes per core, seeds 1 and 2 | p50, s | p99, s | Never final | Airtime, % | Collided, % | Cores busy, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| All rules | 2.2, 1.5 | 10.6, 6.2 | 0, 0 | 35, 34 | 5.6, 4.5 | 92, 80 |
+| Without P and S | 1.8, 1.3 | 3.7, 4.1 | 0, 0 | 33, 32 | 4.6, 3.4 | 84, 75 |
+| Without all four | 4.3, 1.4 | **77**, 3.7 | **640**, 0 | 56, 38 | 11.2, 5.6 | 93, 81 |
+
+The host was shared and its speed varied. Nodes of 0.5.0, which have all the rules, had a p99 of 3.9 s on seed 1 in a run of 70 s, so only the collapse exceeds the noise.
+
+| Simulated: `crowded_channel`, seed 1 | p99, s | Arrivals' p50, s | Collided frames | Converged |
+| --- | --- | --- | --- | --- |
+| All rules | 3.5 | 10 | 5,634 | Yes |
+| Without P and S | 4.7 | 13 | 10,347 | Yes |
+| Without C | 24 | 59 | 1,893 | No |
+
+| Simulated: bug 1500's outage, in which each returner pays, seeds 1 to 3 | Arrivals' p50, s | Converged |
+| --- | --- | --- |
+| All rules | 32, 17, 18 | 3 of 3 |
+| Without T | 54, 33, 44 | 2 of 3 |
+| Without P | 17, 50, 18 | 2 of 3 |
+
+| Simulated: section 3's loss without its pauses, seeds 1 and 2 | p50, s | p99, s | Collided frames |
+| --- | --- | --- | --- |
+| All rules | 8.5, 9.4 | 31, 36 | 1,653, 1,660 |
+| Without S | 11.4, 7.5 | 34, 30 | 2,760, 1,941 |
+| Without P | 7.9, 7.3 | 29, 31 | 1,586, 1,491 |
+
+**No rule only answered the artifact, so none was deleted.** T and C are needed. P and S together nearly halve the collisions of `crowded_channel`, but neither shows a consistent gain in latency by itself, and both real runs were faster
+without them. They are the ones to try again, with more seeds on an idle machine.
