@@ -14,7 +14,6 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -33,6 +32,7 @@ pub(crate) use self::tables::{
 };
 use crate::directory::{create_private_file, write_private_file};
 use crate::error::{PathContext, Result};
+use crate::stored_receipt::ReceiptInterner;
 
 pub(crate) const STORE_FILE_NAME: &str = "device.redb";
 pub(crate) const EXPORT_FILE_NAME: &str = "device-export.redb";
@@ -76,22 +76,14 @@ fn lock_state_directory(state_directory: &Path) -> Result<File> {
     result.map(|()| file).with_path(&path)
 }
 
-/// Removes the rows that both files hold, which are usually all. Merging such a row changes neither file.
-fn remove_common_rows(rows: &mut Vec<Row>, exported_rows: &mut Vec<Row>) {
-    let exported_by_key = HashMap::<_, _>::from_iter(exported_rows.iter().map(|row| (row.encode_key(), row)));
-    let is_common = |row: &mut Row| exported_by_key.get(&row.encode_key()).is_some_and(|&exported| exported == row);
-    let common_keys = HashSet::<_>::from_iter(rows.extract_if(.., is_common).map(|row| row.encode_key()));
-    exported_rows.retain(|row| !common_keys.contains(&row.encode_key()));
-}
-
 impl DeviceStore {
     /// Opens the store in the key's `state_directory`, and merges it with the export in `data_directory`. No fault of
     /// either file fails this call.
     pub fn open(state_directory: &Path, data_directory: &Path) -> Self {
-        let mut lock_file = None;
+        let (mut lock_file, mut interner) = (None, ReceiptInterner::default());
         let opened = lock_state_directory(state_directory).and_then(|file| {
             lock_file = Some(file);
-            Replica::open_primary(state_directory.join(STORE_FILE_NAME))
+            Replica::open_primary(state_directory.join(STORE_FILE_NAME), &mut interner)
         });
         let (mut primary, mut rows) = match opened {
             Ok((replica, rows)) => (Ok(replica), rows),
@@ -100,9 +92,9 @@ impl DeviceStore {
                 (Err(error.to_string()), Vec::new())
             }
         };
-        let (mut export, mut exported_rows) = Replica::open_export(data_directory.join(EXPORT_FILE_NAME));
         let mut tables = Tables::from_rows(&rows);
-        remove_common_rows(&mut rows, &mut exported_rows);
+        let (mut export, exported_rows) =
+            Replica::open_export(data_directory.join(EXPORT_FILE_NAME), &mut interner, &mut rows);
         let mut exported_tables = Tables::from_rows(&exported_rows);
         let imported_rows = tables.import_rows(exported_rows);
         let has_moved_here = !imported_rows.is_empty();

@@ -1,15 +1,18 @@
 //! What the device store holds of the stalls that the device has visited. The encodings are stored.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use huddle_customer::TrustedRoster;
 use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_engine::{Expiry, Request, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, Instant, Memo, Name, Position, PublicKey, Rejection, SaleReceipt, SaleRequest, SaleResult,
-    StallCode, TimestampMs, TopUp,
+    Amount, GroupId, Instant, Memo, Name, Position, PublicKey, Rejection, SaleRequest, SaleResult, StallCode,
+    TimestampMs, TopUp,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::stored_receipt::{ReceiptInterner, StoredReceipt};
 
 /// A stall whose code the device has scanned.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,7 +107,7 @@ pub(crate) enum Progress {
     /// It holds its amount. Its record, if it gets one, is at `min_position` or later.
     Signed { request: SaleRequest, min_position: Position },
     /// Only the refunded amount of `result` still changes.
-    Answered { result: SaleResult, receipt: Box<SaleReceipt>, at_ms: TimestampMs },
+    Answered { result: SaleResult, receipt: Arc<StoredReceipt>, at_ms: TimestampMs },
     /// It was never signed here, and continues under the same id at this other stall of the vendor.
     Moved(GroupId),
 }
@@ -131,6 +134,12 @@ impl PurchaseRecord {
             is_left: false,
             deadline,
             submitted_at: Some(now),
+        }
+    }
+
+    pub fn intern_receipt(&mut self, interner: &mut ReceiptInterner) {
+        if let Progress::Answered { receipt, .. } = &mut self.progress {
+            interner.intern_receipt(receipt);
         }
     }
 

@@ -3,6 +3,7 @@
 //! Each function only plans. It changes a copy of the tickets and returns rows, which the caller commits together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_customer::{Output, StallState};
@@ -85,7 +86,8 @@ impl Step<'_> {
                     }
                     let at_ms =
                         if let Progress::Answered { at_ms, .. } = earlier.progress { at_ms } else { self.now_ms };
-                    let progress = Progress::Answered { result: *result, receipt: receipt.clone(), at_ms };
+                    let stored = Arc::new((**receipt).clone().into());
+                    let progress = Progress::Answered { result: *result, receipt: stored, at_ms };
                     let (record, terms) = (PurchaseRecord { progress, ..earlier.clone() }, &receipt.request.terms);
                     let [old_parts, new_parts] =
                         [earlier, &record].map(|each| terms.split_refunds(each.get_returned_amount()));

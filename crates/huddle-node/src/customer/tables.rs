@@ -8,6 +8,7 @@ use huddle_types::{
 };
 
 use super::records::{Progress, PurchaseRecord, TopUpRecord, VisitRecord};
+use crate::stored_receipt::ReceiptInterner;
 
 /// What this device's purchases at one stall have done with one ticket or top-up.
 #[derive(Clone, Copy, Default)]
@@ -53,9 +54,10 @@ pub(crate) struct CustomerTables {
     pub visits: BTreeMap<GroupId, VisitRecord>,
     stalls: BTreeMap<GroupId, StallPurchases>,
     by_sequence: BTreeSet<(u64, GroupId, SubmissionId)>,
-    stalls_by_id: BTreeMap<SubmissionId, BTreeSet<GroupId>>,
-    /// The signed attempts of each order, with their sequence.
-    attempts: BTreeMap<OrderKey, BTreeSet<(u64, GroupId, SubmissionId)>>,
+    stalls_by_id: BTreeMap<SubmissionId, Vec<GroupId>>,
+    /// The signed attempts of each order, with their sequence, sorted.
+    attempts: BTreeMap<OrderKey, Vec<(u64, GroupId, SubmissionId)>>,
+    receipt_interner: ReceiptInterner,
     /// The sets of sources of which some stall has blocked at least one.
     pub blocked_sources: RefusedSources,
     /// The stalls with an open purchase.
@@ -136,6 +138,14 @@ fn find_refused_sources(record: &PurchaseRecord) -> Option<(BTreeSet<PaymentSour
         _ => return None,
     };
     Some((record.get_request()?.terms.draws.iter().map(|draw| draw.source).collect(), reason))
+}
+
+/// Adds `value` to the sorted set `values`. Most of these sets have one element, for which a `BTreeSet` allocates eleven.
+fn insert_sorted<T: Ord>(values: &mut Vec<T>, value: T) {
+    if let Err(index) = values.binary_search(&value) {
+        values.reserve_exact(1);
+        values.insert(index, value);
+    }
 }
 
 pub(crate) fn get_vendor(genesis: &Genesis) -> Option<PublicKey> {
@@ -231,19 +241,21 @@ impl CustomerTables {
     /// Inserts or replaces `record`, and returns whether that is a change.
     pub fn insert_purchase(&mut self, group_id: GroupId, record: &PurchaseRecord) -> bool {
         let (stall, id) = (self.stalls.entry(group_id).or_default(), &record.id);
-        let previous = stall.by_id.insert(id.clone(), record.clone());
+        let mut stored = record.clone();
+        stored.intern_receipt(&mut self.receipt_interner);
+        let previous = stall.by_id.insert(id.clone(), stored);
         if let Some(previous) = &previous {
             stall.update_source_uses(previous, u64::saturating_sub);
             stall.open_ids.remove(&(previous.sequence, id.clone()));
             self.by_sequence.remove(&(previous.sequence, group_id, id.clone()));
             if let Some(request) = previous.get_request() {
                 let attempts = self.attempts.entry(request.terms.get_order_key()).or_default();
-                attempts.remove(&(previous.sequence, group_id, id.clone()));
+                attempts.retain(|attempt| *attempt != (previous.sequence, group_id, id.clone()));
             }
         }
         if let Some(request) = record.get_request() {
             let attempts = self.attempts.entry(request.terms.get_order_key()).or_default();
-            attempts.insert((record.sequence, group_id, id.clone()));
+            insert_sorted(attempts, (record.sequence, group_id, id.clone()));
         }
         let refusal = find_refused_sources(record);
         self.blocked_sources.extend(refusal.clone().filter(|(_, reason)| *reason == Rejection::TicketBlocked));
@@ -252,7 +264,7 @@ impl CustomerTables {
         stall.open_ids.extend(record.is_open().then(|| (record.sequence, id.clone())));
         stall.by_position.extend(record.get_outcome().map(|(position, _)| (position, id.clone())));
         self.by_sequence.insert((record.sequence, group_id, id.clone()));
-        self.stalls_by_id.entry(id.clone()).or_default().insert(group_id);
+        insert_sorted(self.stalls_by_id.entry(id.clone()).or_default(), group_id);
         if stall.open_ids.is_empty() {
             self.open_stalls.remove(&group_id);
         } else {

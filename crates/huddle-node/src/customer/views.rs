@@ -338,7 +338,7 @@ impl VisitReader<'_> {
             .draws
             .iter()
             .find_map(|draw| find_source_key(&draw.source, self.device_key, self.tickets));
-        Some(key.iter().fold((**receipt).clone(), SaleReceipt::endorse))
+        Some(key.iter().fold(receipt.to_receipt(), SaleReceipt::endorse))
     }
 }
 

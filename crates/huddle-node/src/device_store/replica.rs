@@ -1,6 +1,7 @@
 //! One file of the device store, with the rows that it still lacks.
 
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -8,6 +9,7 @@ use huddle_store::{StoreError, Table, TableFile};
 
 use super::{Row, TICKET_REPLACEMENT_ADVICE};
 use crate::error::{PathContext, Result};
+use crate::stored_receipt::ReceiptInterner;
 
 const ROWS: Table<Vec<u8>, Row> = Table::new("device.rows");
 /// The variants from [`FIRST_LATER_VARIANT`] on. Release 0.5.0 would report one in [`ROWS`] as corruption.
@@ -50,9 +52,9 @@ impl Replica {
     }
 
     /// Opens the file in the state directory, and returns its rows. A file that cannot be read stays as it is.
-    pub fn open_primary(path: PathBuf) -> Result<(Self, Vec<Row>)> {
+    pub fn open_primary(path: PathBuf, interner: &mut ReceiptInterner) -> Result<(Self, Vec<Row>)> {
         let mut replica = Self::new(path);
-        let result = replica.read_rows().map_err(|error| match error {
+        let result = replica.read_rows(interner, |_| true).map_err(|error| match error {
             StoreError::Corrupt(cause) => io::Error::other(format!(
                 "the file is corrupt ({cause}); move it away, restart the node, and {TICKET_REPLACEMENT_ADVICE}"
             )),
@@ -62,10 +64,25 @@ impl Replica {
     }
 
     /// Opens the export, and returns its rows. A damaged file is renamed, so that a new one replaces it.
-    pub fn open_export(path: PathBuf) -> (Self, Vec<Row>) {
+    ///
+    /// The rows that both it and `primary_rows` hold, which are usually all, are removed from the result and from `primary_rows`.
+    /// Merging such a row changes neither file.
+    pub fn open_export(path: PathBuf, interner: &mut ReceiptInterner, primary_rows: &mut Vec<Row>) -> (Self, Vec<Row>) {
         // The primary restores any row that a power loss takes from the export, so a start need not sync it.
         let mut replica = Self { needs_sync: false, ..Self::new(path) };
-        let rows = replica.read_rows().unwrap_or_else(|error| {
+        let mut unmatched = HashMap::<_, _>::from_iter(primary_rows.iter().map(|row| (row.encode_key(), row)));
+        let result = replica.read_rows(interner, |row| match unmatched.entry(row.encode_key()) {
+            Entry::Occupied(entry) if *entry.get() == row => {
+                entry.remove();
+                false
+            }
+            _ => true,
+        });
+        if result.is_ok() {
+            let unmatched_keys = HashSet::<_>::from_iter(unmatched.into_keys());
+            primary_rows.retain(|row| unmatched_keys.contains(&row.encode_key()));
+        }
+        let rows = result.unwrap_or_else(|error| {
             tracing::warn!(%error, path = %replica.path.display(), "failed to read the export of the device store");
             if matches!(error, StoreError::Corrupt(_) | StoreError::UnknownVersion(_)) {
                 // If this fails, so do the writes.
@@ -76,14 +93,25 @@ impl Replica {
         (replica, rows)
     }
 
-    fn read_rows(&mut self) -> huddle_store::Result<Vec<Row>> {
+    /// Returns the rows that `should_keep` selects. At no time does it hold the others, or the receipts' repeated parts.
+    fn read_rows(
+        &mut self,
+        interner: &mut ReceiptInterner,
+        mut should_keep: impl FnMut(&Row) -> bool,
+    ) -> huddle_store::Result<Vec<Row>> {
         let file = match TableFile::open_file(&self.path) {
             // Only the creation of a file needs space.
             Err(StoreError::DiskFull) if is_missing_or_empty(&self.path) => return Ok(Vec::new()),
             result => result?,
         };
-        let mut rows = file.list_values(&ROWS)?;
-        rows.extend(file.list_values(&LATER_ROWS)?);
+        let mut rows = Vec::new();
+        for row in file.iter_values(&ROWS)?.chain(file.iter_values(&LATER_ROWS)?) {
+            let Some(mut row) = Some(row?).filter(&mut should_keep) else { continue };
+            if let Row::Purchase(_, record) = &mut row {
+                record.intern_receipt(interner);
+            }
+            rows.push(row);
+        }
         self.file = Some(file);
         Ok(rows)
     }
