@@ -19,15 +19,38 @@ const IDLE_TIMEOUT_PER_VOTER: Duration = Duration::from_secs(8);
 const STALL_RECOVERY_TIME: Duration = Duration::from_secs(3);
 /// A silence grows by this fraction between two pings, so 9 of them fall into the second half of the idle timeout.
 const PING_INTERVAL_FRACTION: f64 = 0.085;
+/// The most by which a ping is late if its voter's monitoring ends after the ping's time. Every other ping is on time.
+const MAX_RANGE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Schedules the relayed pings that tell a voter out of direct range from one that has left. They start at half of the idle
 /// timeout, and their interval grows with the silence.
 #[derive(Default)]
 pub(crate) struct RangePings {
     pinged_at: BTreeMap<VoterId, Instant>,
+    /// No voter needs a check before a frame arrives at this time.
+    next_check_at: Instant,
 }
 
 impl RangePings {
+    /// Returns whether to check the voters after a frame that arrived at `frame_time`. If so, pass the ping time of each voter
+    /// that needs pings to [`Self::schedule_check`].
+    pub fn start_check(&mut self, frame_time: Instant) -> bool {
+        let is_due = self.next_check_at <= frame_time;
+        if is_due {
+            self.next_check_at = frame_time + MAX_RANGE_CHECK_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Advances the next check to `ping_time` if that precedes it and `needs_ping`. Returns whether the ping is due at `frame_time`.
+    pub fn schedule_check(&mut self, frame_time: Instant, ping_time: Instant, needs_ping: impl Fn() -> bool) -> bool {
+        let is_needed = (ping_time <= frame_time || ping_time < self.next_check_at) && needs_ping();
+        if is_needed {
+            self.next_check_at = self.next_check_at.min(ping_time);
+        }
+        is_needed && ping_time <= frame_time
+    }
+
     /// Returns when to ping `voter`, which was last heard at `heard_at`.
     pub fn get_ping_time(&self, voter: VoterId, heard_at: Instant, voter_count: usize) -> Instant {
         match self.pinged_at.get(&voter).filter(|&&pinged_at| pinged_at > heard_at) {

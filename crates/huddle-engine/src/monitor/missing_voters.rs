@@ -49,6 +49,8 @@ impl<'a> Attendance<'a> {
         let is_missing = |voter: &&Voter| {
             Some(voter.key) == self.lost_key
                 || voter.key != key
+                    // In an idle group this decides for most voters, without the lookups in `gossip`.
+                    && monitor.get_last_message_time(voter) < Some(cutoff)
                     && !monitor.get_last_heard(gossip, voter).is_some_and(|heard_at| is_present(voter, heard_at))
         };
         voters.iter().filter(is_missing).collect()
