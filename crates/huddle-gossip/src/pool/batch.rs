@@ -83,13 +83,16 @@ impl Pool {
         if self.batch.ids.is_empty() {
             return None;
         }
-        let Batch { events, staged_at: now, .. } = std::mem::take(&mut self.batch);
+        let Batch { mut ids, mut events, staged_at: now } = std::mem::take(&mut self.batch);
         let signatures = Option::<Vec<_>>::from_iter(events.iter().map(|(event, _)| {
             let key = self.table.get_chain(event.id().voter)?.key?;
             Some((key, event.hash(), event.signed_header().signature))
         }));
         if signatures.is_some_and(|signatures| self.verifier.verify_batch(&signatures)) {
-            events.into_iter().for_each(|(event, orphan)| self.accept_event(now, event, orphan));
+            events.drain(..).for_each(|(event, orphan)| self.accept_event(now, event, orphan));
+            // The next batch reuses the buffers, each growth of which copies kilobytes.
+            ids.clear();
+            self.batch = Batch { ids, events, staged_at: now };
         } else {
             self.resolve_orphans(now, events.into_iter().rev().map(|(_, orphan)| orphan).collect());
         }
