@@ -257,5 +257,5 @@ fn has_ordered_recently(node: NodeView, carrier_delay: Duration) -> bool {
 /// splits the votes.
 pub(crate) fn is_group_quiet(consensus: &Consensus) -> bool {
     let has_entries = |event: &&Arc<Event>| event.body().payload.items.iter().any(|item| item.count_entries() > 0);
-    consensus.iter_live_events().filter(has_entries).nth(2).is_none()
+    consensus.iter_payload_events().filter(has_entries).nth(2).is_none()
 }
