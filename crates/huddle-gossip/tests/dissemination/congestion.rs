@@ -62,13 +62,14 @@ fn a_pull_that_names_another_server_cancels_the_queued_answer() {
 }
 
 #[test]
-fn a_full_channel_ends_a_long_answer_after_one_frame() {
-    for is_channel_full in [false, true] {
+fn only_a_flood_ends_a_long_answer_after_one_frame() {
+    for flooders in [&[][..], &[PeerId(98)]] {
         let mut network = start_lossless_network();
-        network.members[0].gossip.set_channel_full(is_channel_full);
+        network.members[0].gossip.set_channel_full(true);
+        network.members[0].gossip.set_congestion(false, flooders);
         deliver_pull(&mut network, 0, 8);
         let frame_count = drain_answers(&mut network).len();
-        assert!(if is_channel_full { frame_count == 1 } else { frame_count > 4 }, "{frame_count} frames");
+        assert!(if flooders.is_empty() { frame_count > 4 } else { frame_count == 1 }, "{frame_count} frames");
     }
 }
 

@@ -14,6 +14,8 @@ struct Channel {
     flooder_share: f64,
     /// The fraction of the channel that the device's other groups send.
     sibling_share: f64,
+    /// How many of the senders belong to this group.
+    neighbor_count: u64,
     /// When the overheard traffic begins to include turns of this group.
     first_turn_at: Instant,
     first_unacknowledged_at: Option<Instant>,
@@ -23,6 +25,7 @@ const FLOODED: Channel = Channel {
     flooder_count: 26,
     flooder_share: 0.02,
     sibling_share: 0.0,
+    neighbor_count: 79,
     first_turn_at: Instant(0),
     first_unacknowledged_at: None,
 };
@@ -43,12 +46,13 @@ fn run_sender(channel: Channel) -> (TransportQueue, f64) {
         for peer in 0..HONEST_COUNT + channel.flooder_count {
             let share = if peer < HONEST_COUNT { TURN_SHARE } else { channel.flooder_share };
             queue.record_overheard(now, PeerId(peer), 0.001 * share, 1.0);
+            queue.record_member_airtime(if peer < channel.neighbor_count { 0.001 * share } else { 0.0 });
         }
         if now >= channel.first_turn_at {
             queue.record_overheard_turn(now);
         }
         if step % 200 == 0 {
-            queue.update_shares(now, 0.2, 1.0, 80);
+            queue.update_shares(now, 0.2, 1.0, channel.neighbor_count as usize);
         }
         if queue.get_idle_time() <= now + Duration::from_millis(20) {
             queue.record_sent(now, AIRTIME_S);
@@ -69,6 +73,13 @@ fn own_share_is_the_idle_airtime_or_the_max_min_share() {
     assert_share(Channel { flooder_count: 0, ..FLOODED }, 27.0 * FLOODED_SHARE);
     assert_share(FLOODED, FLOODED_SHARE);
     assert_share(Channel { flooder_count: 3, flooder_share: 0.15, ..FLOODED }, 27.0 * FLOODED_SHARE / 4.0);
+}
+
+#[test]
+fn a_member_among_other_groups_keeps_an_equal_share_of_its_own_group() {
+    let channel = Channel { neighbor_count: 19, ..OVERDUE };
+    assert_share(channel, CAPACITY / 20.0);
+    assert!(!run_sender(channel).0.is_channel_full() && run_sender(FLOODED).0.is_channel_full());
 }
 
 #[test]
