@@ -27,10 +27,11 @@ The first fix alone changed nothing measurable; the other three were measured to
 
 **Failed attempts.** Pulls at most once per period during a flood, no sync probes during one, and half the turns' share for a stream: none gave a clear gain on 3 to 5 seeds.
 
-**What remains.** With 26 of 80 running `fork_bomb`, two seeds converged 43 and 65 s after the load. Four customers that flood a stall delay payments by over 3 s. No fix was tried for the
+**What remains.** With 26 of 80 running `fork_bomb`, two seeds converged 43 and 65 s after the load. With [the estimate of the transport's queue](../transport-queue.md) seed 1 takes 13 s,
+and the p99 of `flood` is about 10 s. Four customers that flood a stall delay payments by over 3 s. No fix was tried for the
 [limits on live events and on an election's length](../../docs/safety.md#limits-of-the-liveness-argument).
 
-**Tests.** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks`, which allows 25 s, and `several_flooders_delay_no_payment_by_seconds` are expected to fail.
+**Tests.** `several_flooders_delay_no_payment_by_seconds` is expected to fail. `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks` allows 25 s.
 
 **Later runs.** `flood` converged on seeds 5531 to 5533 at `cdc6b28`, and on 5561 with the later fixes of bug 426, with a p99 of 19 to 56 s. At `1f7a073`, 13 flooders of 40 at 500 kbit/s stall seed 3,
 with 4,113 transfers pending 60 s after the load. The checker reports that a third of a roster was dishonest, so an honest voter had been suspended: [bug 478](bug-478-flooders-stall-a-roster-after-a-suspension.md).

@@ -24,3 +24,6 @@ Which change lowered the rate was not isolated. The rest is [bug 1331](bug-1331-
 seed 3 stalled, and five other seeds unchanged.
 
 **Expected to fail:** `a_suspended_voter_returns_while_a_third_of_the_roster_floods`, in which a voter sleeps.
+
+**No flood defense can fix it.** With `silent` in place of `valid_flood` that scenario does not converge either, because 13 of 39 exceeds the fault bound. Only a rule that
+keeps a third of the roster from reaching that ratio through a suspension can. None was built.

@@ -20,7 +20,6 @@ fn quiet_groups_stay_fast_on_a_channel_without_collisions() {
 
 /// The limit is twice the p99 from before the bug.
 #[test]
-#[should_panic(expected = "bug 1594")]
 fn flood_by_a_third_of_the_voters_delays_payments_by_under_40_s() {
     assert_p99_below("bug 1594", include_str!("../../../../scenarios/flood.toml"), 27_182_001, 60.0, 40_000.0);
 }

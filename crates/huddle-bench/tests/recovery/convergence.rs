@@ -189,7 +189,6 @@ fn honest_members_recover_from_faults_over_three_slow_hops() {
 }
 
 #[test]
-#[should_panic(expected = "bug 429")]
 fn a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks() {
     let settings = "
         duration_s = 4
