@@ -47,8 +47,8 @@ They were not timed separately. Together:
 | Idle members, 78 of each build | 0.305 | 0.284 | 0.345 | 0.325 |
 | `peak.toml`, 40 of each | 4.92 | 4.83 | 5.17 | 5.11 |
 
-The means at peak changed by -5% and +1%, so that gain is within the noise. Simulations of a kitty, `peak`, `multi_hop` and `dishonest` wrote the same history and report,
-in 7, 6, 2 and 7% less user time. The range check alone can change behavior: a voter whose monitoring ends after its ping time is pinged up to 1 s later.
+The means at peak changed by -5% and +1%, so that gain is within the noise. Simulations of a kitty, `peak`, `multi_hop`, `dishonest` and `pocketed` wrote the same history and report,
+in 7, 6, 2, 7 and 4% less user time. The range check alone can change behavior: a voter whose monitoring ends after its ping time is pinged up to 1 s later.
 
 The tests for a quiet group also read only the payload events now. One of them was 1.2% of the third profile. That change came later, and was not timed.
 

@@ -16,7 +16,9 @@ Each figure is one run, on a machine with a load average of about 200.
 | With both files | 1,299 MB | 156 MB | 5.1 s | 3.4 s |
 | On another device, from the export alone | 1,776 MB | 378 MB | 9.1 s | 4.7 s |
 
-**Open.** Memory still grows, by about 3.7 kB per purchase, and purchases that are made one at a time have no shares in common. The first start after a move
+Without a restart, a new customer had 159 MB after 11,000 purchases before the fix, and 54 MB after it.
+
+**Open.** Memory still grows, by 2.8 kB per purchase and 3.7 after a restart, and purchases that are made one at a time have no shares in common. The first start after a move
 buffers all rows for one transaction. Each row on disk still has the whole chain, which release 0.5.0 must be able to read: each file had 177 MB.
 Reading receipts from the file on demand would bound the memory. It was not built, because each change of a purchase rewrites its row from memory, also while
 the file is unavailable.
