@@ -42,6 +42,7 @@ and on seed 7710002 they were 2.6 and 10.2 s.
 | Arrivals in `failure_at_peak` | The server waited for idle airtime with 8 ms or less in its real queue. Turns yield only to a stream that they overhear. | 40 ms may exceed the estimate while acknowledgements are timely | Half size, median arrival: 3.5 and 4.5 s, 7.2 and 4.9 s, 4.1 and 4.5 s |
 | `crowded_channel` | Presumably the other groups' 400 senders counted as backlogged, and collisions as overdue acknowledgements. Not traced. | Only the own group counts for both | Seed 1, p99: 2.1 s, 3.8 s, not yet measured. Earlier builds gave 2.2 to 5.7 s. |
 | `pocketed` | Answers to returners ended after one frame whenever the channel was full. The unaffected p99 stays at 1.2 to 1.3 s. | Only marked flooders shorten answers | Shortened, seed 1: p99 2.8, 4.7 and 3.3 s, and median arrival 5.1, 5.6 and 4.8 s |
+| Memory | 64 retained events per voter instead of 24 are 3,200 more in a full group, an estimated 8 MB. | 64 only while a peer pulls old events, or a flooder is marked | Not measured |
 
 ## Failed or dropped
 

@@ -27,7 +27,12 @@ fn deliver_pull(network: &mut Network, server: u32, length: u8) {
         let first = EventId { sequence: last.sequence - u32::from(length), ..last };
         RequestedRange { first: first.into(), length, detail: Detail::HashPrefixes }
     });
-    let pull = Pull { server: Some(VoterId(server)), ranges: ranges.collect(), summary: None };
+    let ranges = ranges.collect();
+    deliver_ranges(network, server, ranges);
+}
+
+fn deliver_ranges(network: &mut Network, server: u32, ranges: Vec<RequestedRange>) {
+    let pull = Pull { server: Some(VoterId(server)), ranges, summary: None };
     let gossip = &mut network.members[0].gossip;
     let frame = Frame { sections: vec![Section::Pull(pull)], ..Frame::default() }.encode(gossip.get_epochs());
     gossip.handle_frame(network.now, REQUESTER, &frame);
@@ -120,4 +125,23 @@ fn only_a_flood_raises_the_repair_data_on_a_full_channel() {
     let usual_bytes = measure_repair_bytes(false, &[]);
     assert!(measure_repair_bytes(true, &[]) < usual_bytes * 11 / 10);
     assert!(measure_repair_bytes(true, &[REQUESTER]) > usual_bytes * 13 / 10);
+}
+
+/// Bug 426.
+#[test]
+fn old_events_are_retained_only_while_a_peer_pulls_them() {
+    for is_pulling in [false, true] {
+        // A group of 24 always retains 80 events per voter.
+        let mut network = start_network(24, RadioConfig { loss: 0.0, ..RadioConfig::default() });
+        let first = network.members[1].last_event.as_ref().unwrap().id();
+        let ranges = vec![RequestedRange { first: first.into(), length: 1, detail: Detail::Compact }];
+        while network.members[1].last_event.as_ref().unwrap().id().sequence < first.sequence + 130 {
+            if is_pulling {
+                deliver_ranges(&mut network, 2, ranges.clone());
+            }
+            network.run_for(SECOND);
+        }
+        deliver_ranges(&mut network, 0, ranges);
+        assert_eq!(drain_answers(&mut network).len(), usize::from(is_pulling));
+    }
 }
