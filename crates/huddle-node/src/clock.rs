@@ -15,6 +15,10 @@ fn read_continuous_clock() -> Duration {
     clock_gettime(CONTINUOUS_CLOCK).try_into().expect("a monotonic clock is not negative")
 }
 
+pub(crate) fn read_thread_time() -> Option<Duration> {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().ok()
+}
+
 pub(crate) fn read_wall_clock() -> TimestampMs {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

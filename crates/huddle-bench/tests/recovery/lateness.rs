@@ -54,7 +54,7 @@ impl TestGroup {
 
 #[test]
 fn a_stalled_node_reads_its_socket_and_requests_nothing() {
-    for duration_s in [0.8, 2.0] {
+    for duration_s in [0.8, 2.0, 3.5] {
         let mut group = TestGroup::form_without_loss();
         let count_requests = |group: &TestGroup| {
             ["gossip_sent_requests", "catch_up_request_count"].map(|name| group.get_counter(LATE_NODE, name))
@@ -133,4 +133,5 @@ fn latency_recovers_within_20_s_of_a_cpu_shortage() {
     let report = driver.finish_run().unwrap();
     assert!(report.is_clean() && report.findings.intervals["35"].latency_ms.p99 < 1500.0, "{report}");
     assert_eq!((report.findings.false_suspension_count, report.engine.counters["catch_up_restored_count"]), (0, 0));
+    assert!(report.engine.counters["gossip_retransmitted_events"] < 600, "{report}");
 }

@@ -84,7 +84,7 @@ impl ReplacementMonitor {
     fn ping_replacement(&mut self, context: &mut Context, voter: VoterId, round_trip: Duration) -> bool {
         let idle_interval = IDLE_INTERVAL * (1 << self.timeout_count.min(MAX_BACKOFF_EXPONENT));
         let next_ping_at = *self.next_ping_at.get_or_insert(context.now + idle_interval);
-        if !context.check_timer(next_ping_at) {
+        if !context.check_receive_timer(next_ping_at) {
             return false;
         }
         if self.ping_count == MAX_PING_COUNT {

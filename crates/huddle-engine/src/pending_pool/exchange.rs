@@ -53,7 +53,7 @@ fn get_quorum_state(context: &mut Context, inputs: &ExchangeInputs) -> QuorumSta
     let missing_at = progress.get_stall_time().map(|time| time + inputs.period * period_count);
     if progress.is_ordering(now) {
         QuorumState::Ordering
-    } else if progress.is_stalled(now) && context.check_timer(missing_at) && inputs.lacks_quorum {
+    } else if progress.is_stalled(now) && context.check_receive_timer(missing_at) && inputs.lacks_quorum {
         QuorumState::Missing
     } else {
         QuorumState::Unknown

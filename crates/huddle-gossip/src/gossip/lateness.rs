@@ -11,6 +11,11 @@ impl Gossip {
         self.puller.read_horizon = horizon;
     }
 
+    /// Records that this node runs its timers late. The group may be silent only because it waits for this node's turn.
+    pub fn record_late_step(&mut self, now: Instant) {
+        self.puller.restart_timeout(now);
+    }
+
     /// Records that the host has dropped frames up to `time`, so that no gap across it is reported as loss.
     pub fn record_overflow(&mut self, time: Instant) {
         self.loss.record_overflow(time);

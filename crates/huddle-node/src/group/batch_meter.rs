@@ -22,9 +22,22 @@ impl BatchMeter {
     }
 }
 
+/// Returns `busy_time` with its part beyond `cpu_time` counted twice. A node that waits for a core shares it, and the period
+/// must also leave room for the bursts of the other processes (`journal/read-horizon.md`).
+pub(super) fn weigh_core_wait(busy_time: Duration, cpu_time: Option<Duration>) -> Duration {
+    busy_time + busy_time.saturating_sub(cpu_time.unwrap_or(busy_time))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_wait_for_a_core_has_a_double_weight() {
+        let weigh_batch =
+            |cpu_ms: Option<u64>| weigh_core_wait(Duration::from_millis(50), cpu_ms.map(Duration::from_millis));
+        assert_eq!([None, Some(50), Some(10)].map(|cpu_ms| weigh_batch(cpu_ms).as_millis()), [50, 50, 90]);
+    }
 
     #[test]
     fn wait_for_a_core_counts_once_and_a_late_transport_does_not() {
