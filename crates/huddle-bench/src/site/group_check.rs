@@ -37,7 +37,7 @@ pub(super) struct GroupReport {
     pub member_count: usize,
     /// Whether a shard with one of its members, or with its emulator, was lost, restarted or partitioned.
     pub is_disrupted: bool,
-    /// False if the shards that lost their data held its emulator, or so many members that the rest are no quorum.
+    /// False if it is not closed, and the shards that lost their data held its emulator, or a third of its honest members.
     pub has_quorum: bool,
     /// Whether a member exported a closing statement.
     pub is_closed: bool,
@@ -101,7 +101,7 @@ impl<'a> GroupCheck<'a> {
             kind: group.kind,
             member_count: group.members.len(),
             is_disrupted,
-            has_quorum,
+            has_quorum: has_quorum || closing.is_some(),
             is_closed: closing.is_some(),
             final_phases: self.count_final_phases(),
             counts: PaymentCounts {

@@ -14,7 +14,7 @@ use super::group_check::{GroupCheck, GroupReport, Payment};
 use super::machines::MachineReport;
 use super::outcomes::PaymentCounts;
 use super::placement::Placement;
-use super::plan::{GroupKind, GroupPlan, Plan};
+use super::plan::{DevicePlan, GroupKind, GroupPlan, Plan};
 use super::result::{CustomerResult, MemberResult, RESULT_FILE_SUFFIX, RunParameters, ShardResult, ShardSummary};
 use super::scenario::SiteTransport;
 use super::settlement::{Evidence, SettlementSummary, check_settlement};
@@ -108,12 +108,14 @@ pub fn merge_results(paths: &[PathBuf], partitioned_shards: &[usize], huddle_pro
 }
 
 /// Returns whether the honest members that stay in `group` are a quorum without the devices for which `is_lost` holds.
+/// A dishonest member counts on neither side, because the group may have expelled it before the loss.
 fn has_quorum(plan: &Plan, group: &GroupPlan, is_lost: impl Fn(usize) -> bool) -> bool {
     let members = group.members.iter().filter(|member| member.leave_s.is_none()).map(|member| member.device);
     let devices = members.filter(|&device| {
-        plan.devices[device].uptimes.last().is_some_and(|last| last.interval_s.end >= plan.scenario.get_end_s())
+        let DevicePlan { behavior, uptimes, .. } = &plan.devices[device];
+        behavior.is_none() && uptimes.last().is_some_and(|last| last.interval_s.end >= plan.scenario.get_end_s())
     });
-    let remaining = devices.clone().filter(|&device| plan.devices[device].behavior.is_none() && !is_lost(device));
+    let remaining = devices.clone().filter(|&device| !is_lost(device));
     3 * remaining.count() > 2 * devices.count()
 }
 
@@ -325,11 +327,12 @@ impl fmt::Display for SiteReport {
             writeln!(formatter, "VIOLATION: {violation}")?;
         }
         let quorate = self.groups.iter().filter(|group| group.has_quorum);
-        let PaymentCounts { never_final, refused, unanswered, .. } = quorate.clone().map(|group| group.counts).sum();
+        let PaymentCounts { rejected, never_final, refused, unanswered, .. } =
+            quorate.clone().map(|group| group.counts).sum();
         writeln!(
             formatter,
             "groups with a quorum: count={} unclosed={} accepted_never_final={never_final} refused={refused} \
-             unanswered={unanswered} undisrupted_p99_ms={p99:.0}",
+             unanswered={unanswered} rejected={rejected} undisrupted_p99_ms={p99:.0}",
             quorate.clone().count(),
             quorate.filter(|group| !group.is_closed).count(),
         )?;
@@ -341,5 +344,21 @@ impl fmt::Display for SiteReport {
             self.unfinished_transfers.len(),
             self.violations.len()
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 3161. Device 1 is dishonest.
+    #[test]
+    fn dishonest_member_does_not_excuse_a_group_that_lost_one_of_four_honest_members() {
+        let scenario =
+            "group_count = 1\nmembers_min = 5\nmembers_mean = 5\npeak_group_ratio = 0\ndishonest_group_ratio = 1";
+        let plan = Plan::new(toml::from_str(scenario).unwrap());
+        assert!(plan.groups[0].members.len() == 5 && plan.devices[1].behavior.is_some());
+        assert!(has_quorum(&plan, &plan.groups[0], |device| device == 4));
+        assert!(!has_quorum(&plan, &plan.groups[0], |device| device >= 3));
     }
 }

@@ -18,6 +18,8 @@ pub(super) struct PaymentCounts {
     pub timed_out: usize,
     /// Reported final by the payer's node.
     pub finished: usize,
+    /// Those of `finished` that the ledger rejected, so that they moved no money.
+    pub rejected: usize,
     /// Accepted and never reported final.
     pub never_final: usize,
     pub refused: usize,
@@ -37,6 +39,7 @@ impl PaymentCounts {
             accepted: member.accepted_count,
             timed_out: member.timed_out_count,
             finished: member.submitted_count.saturating_sub(unfinished_count),
+            rejected: member.rejected_count,
             never_final: unfinished_count.saturating_sub(unacknowledged.len()),
             refused,
             unanswered: unacknowledged.len() - refused,
@@ -53,6 +56,7 @@ impl Sum for PaymentCounts {
             accepted: total.accepted + each.accepted,
             timed_out: total.timed_out + each.timed_out,
             finished: total.finished + each.finished,
+            rejected: total.rejected + each.rejected,
             never_final: total.never_final + each.never_final,
             refused: total.refused + each.refused,
             unanswered: total.unanswered + each.unanswered,
@@ -63,12 +67,45 @@ impl Sum for PaymentCounts {
 
 impl fmt::Display for PaymentCounts {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { scheduled, submitted, accepted, timed_out, finished, never_final, refused, unanswered, unmeasured } =
-            self;
+        let Self {
+            scheduled,
+            submitted,
+            accepted,
+            timed_out,
+            finished,
+            rejected,
+            never_final,
+            refused,
+            unanswered,
+            unmeasured,
+        } = self;
         write!(
             formatter,
             "scheduled={scheduled} submitted={submitted} accepted={accepted} timed_out={timed_out} final={finished} \
-             accepted_never_final={never_final} refused={refused} unanswered={unanswered} unmeasured={unmeasured}"
+             rejected={rejected} accepted_never_final={never_final} refused={refused} unanswered={unanswered} \
+             unmeasured={unmeasured}"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::journal::{FinalEntry, Observation};
+    use super::super::result::MemberHistory;
+    use super::*;
+
+    /// Bug 3160. The member pays transfers 0 and 1, and is the payee of transfer 2. Only transfer 0 is applied.
+    #[test]
+    fn rejected_payment_is_counted_at_its_payer() {
+        let mut history = MemberHistory::default();
+        (0..2).for_each(|index| history.add_observation(Observation::Submitted(index)));
+        for (index, balance_change) in [-100, 0, 0].into_iter().enumerate() {
+            let entry =
+                FinalEntry { position: index as u64, balance_change, transfer: Some(index), latency_ms: Some(1) };
+            history.add_observation(Observation::Final(entry));
+        }
+        let counts = PaymentCounts::from_member(&history.build_result(0, 0, 3, None));
+        let text = [counts; 2].into_iter().sum::<PaymentCounts>().to_string();
+        assert!(text.contains("final=4 rejected=2 "), "{text}");
     }
 }

@@ -137,6 +137,8 @@ pub(super) struct MemberResult {
     pub accepted_count: usize,
     /// The submitted transfers that it neither refused, nor acknowledged within [`SUBMIT_TIMEOUT`] of their scheduled time.
     pub timed_out_count: usize,
+    /// The submitted transfers that it reported final without an effect on its balance.
+    pub rejected_count: usize,
     /// The submitted transfers that it never reported final.
     pub unfinished_transfers: Vec<usize>,
     /// Those of them that it never acknowledged, each with the code of its refusal if the node answered.
@@ -257,6 +259,7 @@ impl MemberHistory {
             Some(&latency_ms) => u128::from(latency_ms) > SUBMIT_TIMEOUT.as_millis(),
             None => !self.refusals.contains_key(index),
         };
+        let is_rejected = |index: &&usize| self.transfers.get(index).is_some_and(|entry| entry.balance_change == 0);
         let unacknowledged = self.list_pending_transfers().filter(|index| !self.accepted.contains_key(index));
         MemberResult {
             group,
@@ -264,6 +267,7 @@ impl MemberHistory {
             submitted_count: self.submitted.len(),
             accepted_count: self.accepted.len(),
             timed_out_count: self.submitted.iter().filter(has_timed_out).count(),
+            rejected_count: self.submitted.iter().filter(is_rejected).count(),
             unacknowledged_transfers: unacknowledged.map(|index| (index, self.refusals.get(&index).cloned())).collect(),
             unfinished_transfers: self.list_pending_transfers().collect(),
             balance: self.entries.values().map(|entry| entry.balance_change).sum(),

@@ -88,6 +88,9 @@ fn site_settles_and_merge_detects_altered_or_missing_results() {
 
     let (exit_code, text) = merge_results(directory, &["results/0.shard.json.gz"]);
     assert!(exit_code == Some(0) && text.contains("missing=[1]") && text.contains("disrupted"), "{text}");
+    // Shard 0 has the closing statements, which prove a quorum (bug 3161), and the emulator.
+    assert!(text.contains("groups with a quorum: count=2 unclosed=0 "), "{text}");
+    let (_, text) = merge_results(directory, &["results/1.shard.json.gz"]);
     assert!(text.contains("groups with a quorum: count=0 "), "{text}");
 
     let (exit_code, text) = merge_results(directory, &["results", "--partitioned", "1"]);
