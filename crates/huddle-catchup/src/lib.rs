@@ -4,6 +4,7 @@
 //! remainder of the log and the certificates in spare airtime. `docs/protocol/catch-up.md` specifies the protocol.
 
 mod base;
+mod budget;
 mod catch_up;
 mod client;
 mod compression;

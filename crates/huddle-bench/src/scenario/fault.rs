@@ -139,6 +139,8 @@ pub enum Behavior {
     ForgeEntries,
     /// As `Flood`, with nothing that a receiver could find invalid.
     ValidFlood,
+    /// Requests checkpoints and records from one rank, too slowly to be marked as a flooder, and starts checkpoints.
+    RequestFlood,
 }
 
 impl Behavior {

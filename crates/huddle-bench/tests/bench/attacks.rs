@@ -38,6 +38,7 @@ fn assert_attack_arrived(behavior: Behavior, report: &Report) {
             ]
         }
         Behavior::ValidFlood => vec![ordered_count, get_honest_count("catch_up_served_request_count")],
+        Behavior::RequestFlood => vec![get_honest_count("catch_up_served_request_count")],
         Behavior::Silent => vec![get_attacker_count("engine_attack_suspensions")],
         Behavior::Censor => vec![ordered_count, get_attacker_count("engine_attack_omitted_parents")],
         Behavior::FalseFeedback => vec![ordered_count, get_attacker_count("engine_attack_false_reports")],
@@ -84,6 +85,7 @@ define_attack_tests! {
     corrupt_repair: CorruptRepair,
     flood: Flood,
     valid_flood: ValidFlood,
+    request_flood: RequestFlood,
     silent: Silent,
     collude: Collude,
     fork_bomb: ForkBomb,

@@ -116,6 +116,11 @@ impl Symbol {
         self.header.tag
     }
 
+    /// Returns the length of the symbol's part of the blob.
+    pub fn get_data_length(&self) -> usize {
+        self.data.len()
+    }
+
     /// Returns the member that the symbol names as its signer.
     pub fn get_claimed_signer(&self) -> Option<MemberId> {
         self.signature.map(|(member, _)| member)

@@ -1,0 +1,31 @@
+//! Limits the offers and the consideration that one source address can obtain with its requests.
+//!
+//! A request beyond the budget still selects its server and one further rank, which changes with its serial. So a member
+//! whose address another one forges reaches every rank in the end.
+
+use std::time::Duration;
+
+use huddle_link::PeerTable;
+use huddle_types::{Instant, PeerId};
+
+/// A request costs the first of these if it selects no rank, and the second if it selects all. An honest member sends about
+/// two per second for long, and selects all ranks only after it has backed off.
+const REQUEST_COSTS: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
+/// An address is within its budget while it owes at most this much.
+const MAX_DEBT: Duration = Duration::from_secs(12);
+/// Further requests add to the debt up to this, so that a pause of a flood restores no budget at once.
+const MAX_RECORDED_DEBT: Duration = Duration::from_secs(20);
+
+/// When each address will have repaid its requests.
+#[derive(Default)]
+pub(crate) struct RequestBudgets(PeerTable<Instant>);
+
+impl RequestBudgets {
+    /// Charges `peer` for a request that selects `rank_count` ranks. Returns whether it is within its budget.
+    pub fn charge_request(&mut self, now: Instant, peer: PeerId, rank_count: u8) -> bool {
+        let cost = REQUEST_COSTS.0 + (REQUEST_COSTS.1 - REQUEST_COSTS.0) * rank_count.into() / u8::MAX.into();
+        let repaid_at = self.0.get_or_insert(now, peer);
+        *repaid_at = (now.max(*repaid_at) + cost).min(now + MAX_RECORDED_DEBT);
+        *repaid_at <= now + MAX_DEBT
+    }
+}
