@@ -29,3 +29,19 @@ impl RequestBudgets {
         *repaid_at <= now + MAX_DEBT
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budget_admits_honest_rates_and_ends_a_flood_of_any_rank_count() {
+        let count_admitted = |interval_ms: u64, rank_count| {
+            let mut budgets = RequestBudgets::default();
+            let times = (0..1000).map(|index| Instant(index * interval_ms * 1000));
+            times.filter(|&now| budgets.charge_request(now, PeerId(0), rank_count)).count()
+        };
+        assert_eq!([count_admitted(250, 4), count_admitted(2000, u8::MAX)], [1000; 2]);
+        assert!(count_admitted(50, 1) < 100 && count_admitted(50, u8::MAX) < 15);
+    }
+}
