@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use huddle_bench::backend::NodeId;
 use huddle_bench::byzantine::AttackContext;
-use huddle_bench::scenario::FaultKind;
+use huddle_bench::scenario::{FaultKind, Scenario};
+use huddle_bench::sim::create_driver;
 use huddle_catchup::wire::{self, Dictionary, Digest, Piece, Subject};
 use huddle_engine::message::Message;
 use huddle_engine::{Hook, HookContext, Phase};
@@ -46,6 +47,21 @@ fn a_member_that_hears_two_voters_follows_the_group() {
         assert!(group.get_log_length(0) >= log_length, "node 0 is more than 8 s behind");
     }
     group.assert_convergence();
+}
+
+#[test]
+fn newcomers_catch_up_beside_voters_that_flood_the_first_server_with_requests() {
+    let text = "
+        name = 'test'
+        duration_s = 30
+        group.members = 28
+        radio.collision_ratio = 0.25
+        fault = [{ at_s = 15, kind = 'join', count = 2 }]
+        byzantine = [{ behavior = 'request_flood', count = 9, at_s = 5 }]
+    ";
+    let report = create_driver(&Scenario::parse(text, &[]).unwrap()).unwrap().run_scenario().unwrap();
+    let arrivals = &report.findings.arrival_ms;
+    assert!(report.is_clean() && arrivals.count == 2 && arrivals.max < 10_000.0, "{report}");
 }
 
 /// Answers each request to sync with the certified checkpoint and altered anchors.
