@@ -17,8 +17,12 @@ const BURST_COUNT: usize = 6;
 const TOLERANCE: Duration = Duration::from_millis(5);
 /// The window keeps this distance from the bursts, for the delay from the antenna to this process and back.
 const GUARD_TIME: Duration = Duration::from_millis(12);
-/// A schedule lasts this many intervals without a burst, after which its phase is uncertain.
-const MAX_PREDICTED_INTERVALS: u32 = 8;
+/// The least and the most intervals for which a schedule lasts without a burst that is on time. A node does not hear its own
+/// datagrams, so while it serves a sync most bursts seem late or split.
+const PREDICTED_INTERVAL_COUNTS: (u32, u32) = (8, 64);
+/// Each burst that is on time extends the schedule by this many intervals. Bursts that are on time by chance are too rare to
+/// sustain it.
+const INTERVALS_PER_CONFIRMATION: u32 = 3;
 
 #[derive(Clone, Copy, Default)]
 struct Burst {
@@ -37,8 +41,11 @@ impl Burst {
 #[derive(Clone, Copy)]
 struct Beacon {
     interval: Duration,
-    /// The start of a burst that was on time.
+    /// The start of the first burst that was on time. The error of `interval` falls with the time since.
+    first_start: Instant,
+    /// The start of the latest one.
     start: Instant,
+    expires_at: Instant,
 }
 
 impl Beacon {
@@ -48,8 +55,22 @@ impl Beacon {
     }
 
     fn is_predictable(&self, time: Instant) -> bool {
-        time - self.start < MAX_PREDICTED_INTERVALS * self.interval
+        time < self.expires_at
     }
+
+    /// Returns the schedule after a burst that was on time at `start`.
+    fn confirm_start(self, start: Instant) -> Self {
+        let interval = divide_span(start - self.first_start, self.interval);
+        let (min_count, max_count) = PREDICTED_INTERVAL_COUNTS;
+        let expires_at = (self.expires_at + INTERVALS_PER_CONFIRMATION * interval)
+            .clamp(start + min_count * interval, start + max_count * interval);
+        Self { interval, start, expires_at, ..self }
+    }
+}
+
+/// Returns the divisor of `span` that is nearest to `interval`. `span` must be at least half of `interval`.
+fn divide_span(span: Duration, interval: Duration) -> Duration {
+    span.div_f64(span.div_duration_f64(interval).round())
 }
 
 #[derive(Default)]
@@ -75,7 +96,7 @@ impl BeaconDetector {
 
     /// Returns the windows between the bursts. They start late enough for the latest burst, which may still be arriving.
     pub fn get_schedule(&self, now: Instant) -> Option<BeaconSchedule> {
-        let Beacon { interval, start } = self.beacon.filter(|beacon| beacon.is_predictable(now))?;
+        let Beacon { interval, start, .. } = self.beacon.filter(|beacon| beacon.is_predictable(now))?;
         // The stations need as long as the access point, and no traffic may close the window.
         let max_duration = (interval / 2).saturating_sub(GUARD_TIME);
         let duration = self.typical_duration.max(self.current.get_duration()).min(max_duration);
@@ -95,20 +116,23 @@ impl BeaconDetector {
         self.typical_duration = *durations.select_nth_unstable(self.bursts.len() / 2).1;
         // Transmissions stretch a burst and split it. Without a schedule they would do that to every later one too.
         let previous = self.beacon.filter(|beacon| beacon.is_predictable(burst.start));
-        self.beacon = self.fit_beacon().or(previous.map(|beacon| match beacon.is_on_time(&burst) {
-            true => Beacon { start: burst.start, ..beacon },
-            false => beacon,
-        }));
+        self.beacon = match (previous, self.fit_beacon()) {
+            (Some(previous), Some(fitted)) if previous.interval.abs_diff(fitted.interval) <= TOLERANCE / 2 => {
+                Some(previous.confirm_start(burst.start))
+            }
+            (Some(previous), None) if previous.is_on_time(&burst) => Some(previous.confirm_start(burst.start)),
+            (previous, fitted) => fitted.or(previous),
+        };
     }
 
     fn fit_beacon(&self) -> Option<Beacon> {
         let (first, last) = self.bursts.front().zip(self.bursts.get(BURST_COUNT - 1))?;
         let gaps = self.bursts.iter().zip(self.bursts.iter().skip(1)).map(|(burst, next)| next.start - burst.start);
-        let span = last.start - first.start;
-        let beacon = Beacon { interval: span.div_f64(span.div_duration_f64(gaps.min()?).round()), start: first.start };
+        let interval = divide_span(last.start - first.start, gaps.min()?);
+        let beacon = Beacon { interval, first_start: first.start, start: first.start, expires_at: first.start };
         let has_window = 2 * (self.typical_duration + GUARD_TIME) <= beacon.interval;
         (has_window && self.bursts.iter().all(|burst| beacon.is_on_time(burst)))
-            .then_some(Beacon { start: last.start, ..beacon })
+            .then(|| beacon.confirm_start(last.start))
     }
 }
 
@@ -165,6 +189,34 @@ mod tests {
             assert_eq!(schedule.interval, Duration::from_millis(205));
             assert!(schedule.window >= schedule.interval / 2 - GUARD_TIME);
         }
+    }
+
+    /// Records `burst_count` bursts from 1,000 ms on, of which each is late by `get_delay_ms` of its index.
+    fn record_delayed_bursts(burst_count: u64, get_delay_ms: impl Fn(u64) -> u64) -> BeaconDetector {
+        let mut detector = BeaconDetector::default();
+        (0..burst_count)
+            .for_each(|index| record_burst(&mut detector, 1000 + 205 * index + get_delay_ms(index), 60, 60));
+        detector
+    }
+
+    /// Bug 2505: the datagrams of a sync's server precede those that it hears.
+    #[test]
+    fn confirmed_schedule_outlasts_ten_seconds_of_late_bursts() {
+        let detector =
+            record_delayed_bursts(150, |index| if index < 100 { index * 7 % 4 } else { 10 + index * 17 % 50 });
+        let during_burst = Instant(1000 * (1000 + 205 * 150 + 30));
+        let window_start = detector.get_schedule(during_burst).unwrap().defer_to_window(during_burst, 0.0);
+        let delay = window_start - during_burst;
+        assert!(delay.abs_diff(Duration::from_millis(42)) <= TOLERANCE, "the window starts after {delay:?}");
+    }
+
+    #[test]
+    fn bursts_that_are_on_time_by_chance_do_not_sustain_a_schedule() {
+        let detector = record_delayed_bursts(300, |index| match index < 100 || index % 12 == 0 {
+            true => 0,
+            false => 10 + index * 17 % 50,
+        });
+        assert!(!detector.is_detected());
     }
 
     #[test]
