@@ -13,7 +13,6 @@ fn assert_p99_below(bug_name: &str, text: &str, seed: u64, max_duration_s: f64, 
 }
 
 #[test]
-#[should_panic(expected = "bug 1593")]
 fn quiet_groups_stay_fast_on_a_channel_without_collisions() {
     assert_p99_below("bug 1593", include_str!("../../../../scenarios/campsite.toml"), 1, 90.0, 3000.0);
 }
