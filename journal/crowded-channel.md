@@ -58,6 +58,19 @@ Each group then had three to four servers, and the load stayed near 1.15 against
 | The chosen row, and the loss is averaged over 4 s | 6.0, 9.1 | 47, 58 | 38, 46 |
 | That, and turns leave the stream no extra airtime | 8.1, 9.8 | 76, 86, not converged | 72, 78 |
 
+## 4. Counting more only after collisions
+
+Section 1's factors left `campsite` slow ([bug 1593](bugs/bug-1593-quiet-groups-leave-airtime-unused.md)). They now grow from 1 to their full values as the delivery ratio drops 15 to 30% below its
+usual value, and decay with a time constant of 10 s. The usual value is at least 0.8, so lasting collisions do not become usual. A trigger on the offered load was not built: `campsite` is slow
+just when several groups fill the channel.
+
+| Seed 8820001 | Always | After collisions |
+| --- | --- | --- |
+| `campsite`: p50 and p99, s; formation, s | 2.4, 7.9; 76 | 0.84, 2.2; 98 (90 s of load) |
+| `crowded_channel`: p99, and the arrivals' p50 and p99, s | 4.0; 10.7, 15 | 3.1; 9.5, 19 |
+
+When nine groups of `crowded_channel` wake together, each holds half of the channel, and the offered load is 1.6 for one second. The level is then 1 within that second.
+
 ## Result
 
 At `e80cadb9`, which also has other changes to quiet groups and catch-up:
@@ -76,7 +89,7 @@ At `e80cadb9`, which also has other changes to quiet groups and catch-up:
   and the earlier release, and 4.6 and 5.8 s with section 3 too. The arrivals' medians were 8.4 and 8.8, 9.6 and 9.4, and 10.3 and 12.2 s.
 - **`campsite` is slower.** It has no contention, so claiming too much cost nothing there. On seed 1 with 90 s of load and the changes to quiet groups, the p50 and p99 were 0.86 and 2.1 s with
   the old rules, and are 1.6 and 6.7 s at 34% airtime. Formation takes 93 s instead of 66. Factors of 2 and 1.5 gave 1.4 and 5.7 s. A quiet group probably fills only part of its share.
-  Counting more only after collisions have been seen was not tried.
+  Section 4 is the later fix.
 - Beside 30 small groups that use 90% of the target, a burst now gets the remaining 10% instead of over 25%, and the unit test of that surplus was replaced. `arena`'s figures above measure this for stalls.
 - The offered load is not bounded by construction. Members that start to send together each have one free datagram, and the scenario of section 3 still reaches 1.2 to 1.3 for seconds.
 - That scenario needs about 50 s to recover. Its turns grow to 1,600 bytes and its period to 4 s, with over two symbols for each chunk of an event.

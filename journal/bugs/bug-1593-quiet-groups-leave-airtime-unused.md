@@ -1,6 +1,7 @@
-# Bug 1593: many quiet groups leave airtime unused
+# Bug 1593: many quiet groups left airtime unused
 
 - **Found by** the scenarios, after the fix of bug 1500.
-- **Symptom.** `campsite` has a p99 of up to 11 s at 42% airtime, against a limit of 3 s. Before that fix one seed had 4.2 s.
-- **Cause.** Other groups' turns [count four times](../crowded-channel.md#costs-and-open-points), also on a channel without collisions.
-- **Status.** Open. `quiet_groups_stay_fast_on_a_channel_without_collisions` is expected to fail. Counting more only after collisions was not tried.
+- **Symptom.** `campsite` had a p99 of up to 11 s at 42% airtime, against a limit of 3 s. Before that fix one seed had 4.2 s.
+- **Cause.** Other groups' turns counted four times, also on a channel without collisions. A quiet group waits for repair and skips turns, so it kept a part that it did not fill.
+- **Fix.** They count more [only after collisions](../crowded-channel.md#4-counting-more-only-after-collisions), which has the measurements and the cost.
+- **Tests.** `quiet_groups_stay_fast_on_a_channel_without_collisions`, which was an expected failure, and `a_group_gets_what_large_groups_leave_on_a_channel_without_collisions`.

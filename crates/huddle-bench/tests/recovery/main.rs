@@ -22,6 +22,7 @@ mod message_flood;
 mod one_way;
 mod quiet_groups;
 mod quorum;
+mod radio_latency;
 mod restarts;
 mod restores;
 mod slow_cpu;
