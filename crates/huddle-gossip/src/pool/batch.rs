@@ -17,14 +17,14 @@ const MAX_BATCH_LENGTH: usize = 64;
 pub(super) struct Batch {
     /// A copy of the ids of `events`, which is quicker to search.
     ids: Vec<EventId>,
-    events: Vec<(Event, Orphan)>,
-    staged_at: Instant,
+    /// Each with the time at which it was staged.
+    events: Vec<(Instant, Event, Orphan)>,
 }
 
 impl Batch {
     /// Returns the hash of the staged event `id`.
     pub fn find_hash(&self, id: EventId) -> Option<Hash> {
-        self.ids.iter().position(|&staged| staged == id).map(|index| self.events[index].0.hash())
+        self.ids.iter().position(|&staged| staged == id).map(|index| self.events[index].1.hash())
     }
 
     /// Returns whether an event of `id.voter` is staged. A compact event needs the ancestry of its self-parent.
@@ -68,8 +68,7 @@ impl Pool {
                 Ok(event) => {
                     ready.extend(self.orphans.take_children(id));
                     self.batch.ids.push(id);
-                    self.batch.events.push((event, orphan));
-                    self.batch.staged_at = now;
+                    self.batch.events.push((now, event, orphan));
                 }
                 Err(Unresolved::MissingParents(parents)) => self.wait_for_parents(now, orphan, parents),
                 Err(Unresolved::Mismatch) => self.resolve_orphans(now, vec![orphan]),
@@ -80,21 +79,19 @@ impl Pool {
     /// Accepts the staged events if all their signatures are valid, and otherwise verifies each by itself. Returns when
     /// the last one was staged, or `None` if there was none.
     pub fn verify_batch(&mut self) -> Option<Instant> {
-        if self.batch.ids.is_empty() {
-            return None;
-        }
-        let Batch { mut ids, mut events, staged_at: now } = std::mem::take(&mut self.batch);
-        let signatures = Option::<Vec<_>>::from_iter(events.iter().map(|(event, _)| {
+        let &(now, ..) = self.batch.events.last()?;
+        let Batch { mut ids, mut events } = std::mem::take(&mut self.batch);
+        let signatures = Option::<Vec<_>>::from_iter(events.iter().map(|(_, event, _)| {
             let key = self.table.get_chain(event.id().voter)?.key?;
             Some((key, event.hash(), event.signed_header().signature))
         }));
         if signatures.is_some_and(|signatures| self.verifier.verify_batch(&signatures)) {
-            events.drain(..).for_each(|(event, orphan)| self.accept_event(now, event, orphan));
+            events.drain(..).for_each(|(staged_at, event, orphan)| self.accept_event(staged_at, event, orphan));
             // The next batch reuses the buffers, each growth of which copies kilobytes.
             ids.clear();
-            self.batch = Batch { ids, events, staged_at: now };
+            self.batch = Batch { ids, events };
         } else {
-            self.resolve_orphans(now, events.into_iter().rev().map(|(_, orphan)| orphan).collect());
+            self.resolve_orphans(now, events.into_iter().rev().map(|(.., orphan)| orphan).collect());
         }
         Some(now)
     }
