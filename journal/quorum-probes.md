@@ -34,3 +34,18 @@ random sequences stalled too.
 - A wake, a sleep or a leave takes one more ordering, and a member without a vote adds a `Barrier` to the log.
 - Without a quorum, a leave stays on its device. If that device never meets a quorum, its account stays open.
 - A member that vanishes between its probe and the certificate can still be one that the next roster needs.
+
+## Cost to a formation
+
+Seeds 7710001 to 7710003 suggested that probes had slowed the worst formation from 28 to 35 s in `multi_hop`, and from 32 to 43 s in `unicast`. Further seeds show mostly noise. Simulated, in seconds:
+
+| Scenario, seeds | Without probes | With probes |
+| --- | --- | --- |
+| `multi_hop`, 7710001 to 4, one build with a switch | 30.8, 27.6, 25.9, 35.6 | 35.9, 30.3, 29.0, 26.8 |
+| `multi_hop`, 7710004 to 8, release 0.5.0 and `21ebb590` | 31.5, 30.4, 26.5, 25.4, 26.9 | 31.3, 32.9, 28.4, 28.4, 27.3 |
+| `unicast`, 7710004 to 6, the same builds | 27.7, 27.6, 27.0 | 22.9, 25.6, 26.6 |
+
+In `multi_hop` the mean grows by about 1 s. A member of the last hop learns of its `Join` after the probe's timeout, and waits 2 to 4 s for a `Barrier`. It has seen nothing else ordered by then, so no
+cheaper evidence of a quorum was found. In the slow run of `unicast`, seed 7710002, the last members got their first checkpoint only after 24 to 26 s.
+
+Limiting the airtime that turns leave to a relayed sync to twice its use gave 32.7, 29.8, 29.6 and 34.6 s in the first row, and was dropped.

@@ -1,4 +1,4 @@
-//! Open bugs that a scenario's p99 shows.
+//! Bugs that a scenario's p99 shows.
 
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::create_driver;
