@@ -34,23 +34,29 @@ run at seed 1, on a shared machine whose load average was 150 to 480, so trust t
 | Horizon, two runs | 5.1, 10.5; 5.2, 9.5 s | 0 | 73; 0 | 6,789; 4,923 | 399; 236 |
 | Horizon, `MAX_BUSY_FRACTION` 0.3 | 4.0, 6.8 s | 0 | 0 | 3,420 | 166 |
 | Horizon, `MAX_BUSY_FRACTION` 0.2 | 4.7, 8.7 s | 0 | 0 | 2,903 | 138 |
-| Horizon, a wait for a core counts twice (chosen) | 3.1, 5.3 s | 0 | 0 | 2,942 | 161 |
+| Horizon, a wait for a core counts twice | 3.1, 5.3 s | 0 | 0 | 2,942 | 161 |
+| That, and the period fades within 8 s (chosen) | 3.8, 6.1 s | 0 | 0 | | |
 
-The last row also has that hour's changes to the link scheduler and to catch-up.
+The last two rows also have that hour's changes to the link scheduler and to catch-up. The first of them had 2.6 and 7.8 s at seed 2.
 
 A fraction of 0.3 or 0.4 also slows voters that have a slow core of their own, and both fail the test in `slow_cpu.rs`; 0.3 has a p50 of 2.0 s against its limit of 1.8 s. Only a
 shared core needs the headroom, so the node measures its thread's CPU time and doubles the rest.
 
 The next table is layout A, at 80 nodes per core, with eight busy loops per core from 10 to 20 s. Cells are the peak group's p99 in seconds, by the time of submission.
+They leave out two members whose last payments end when the load does, about 60 s later, as those of a sleeper do.
 
 | Build | 0 to 10 s | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | 60 to 70 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 0.5.0's node | 6.3 | 12.3 | 5.4 | 3.8 | 2.4 | 2.2 | 2.1 |
-| Horizon | 12.9 | 16.8 | 10.0 | 3.2 | 2.3 | 1.9 | 2.4 |
-| That, and the double weight | 7.2 | 17.4 | 15.0 | 11.6 | 4.9 | 2.9 | 3.3 |
+| Horizon | 12.9 | 16.6 | 9.9 | 3.2 | 2.3 | 1.9 | 2.4 |
+| That, and the double weight | 7.2 | 17.0 | 14.5 | 11.6 | 4.9 | 2.9 | 3.3 |
+| That, and the period fades within 8 s (chosen) | 7.0 | 16.0 | 8.4 | 2.7 | 2.8 | 1.7 | 2.5 |
 
 With the corrected emulator, 0.5.0 does not collapse in this case. The double weight at first made it worse: the period falls by an eighth of a second per second, so one
-of 4 s lasted half a minute. It now falls to zero within 8 s.
+of 4 s lasted half a minute. It now falls to zero within 8 s. During the shortage and just after it, p99 is still 3 to 4 s above 0.5.0's.
+
+**One slow machine is not shown to be harmless.** In layout A, one of the eight shards got four busy loops and syncs of 100 ms on average. Its peak members had a p50 of
+6.2 s and sent no sync request. The others had 2.1 to 2.4 s, and a p99 of 8 to 11 s. Their own cores were 77 to 100% busy, and the run has no control.
 
 ## Simulation
 

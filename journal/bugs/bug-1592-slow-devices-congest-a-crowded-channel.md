@@ -3,5 +3,7 @@
 - **Found by** the full-size run after the fix of bug 1500.
 - **Symptom.** Where an eighth or more of a channel's 600 phones are short of CPU or have slow disks, a quarter to a half of the frames collide, and payments take minutes.
   [The runs](../where-the-time-goes.md) have the figures. `crowded_channel.toml`, in which a quarter of the members pause for 8 s, also misses its limit.
-- **Cause.** Not traced. Pulls and syncs grow to about as many bytes as the turns.
-- **Status.** Open, with no test of its own: one run of that scenario takes over 200 s.
+- **Cause.** The emulator made most of the collisions (bug 2501), the placement overloaded its machines (2503), and a late node asked again for what it had
+  not read ([2502](bug-2502-lateness-counts-as-loss.md)).
+- **Fix.** Those of the three bugs. [The read horizon](../read-horizon.md) has the measurements on one channel.
+- **Test.** `latency_recovers_within_20_s_of_a_cpu_shortage` in `lateness.rs`.
