@@ -35,7 +35,7 @@ run at seed 1, on a shared machine whose load average was 150 to 480, so trust t
 | Horizon, `MAX_BUSY_FRACTION` 0.3 | 4.0, 6.8 s | 0 | 0 | 3,420 | 166 |
 | Horizon, `MAX_BUSY_FRACTION` 0.2 | 4.7, 8.7 s | 0 | 0 | 2,903 | 138 |
 | Horizon, a wait for a core counts twice | 3.1, 5.3 s | 0 | 0 | 2,942 | 161 |
-| That, and the period fades within 8 s (chosen) | 3.8, 6.1 s | 0 | 0 | | |
+| That, and the period fades within 8 s (chosen) | 3.8, 6.1 s | 0 | 0 | 3,137 | 169 |
 
 The last two rows also have that hour's changes to the link scheduler and to catch-up. The first of them had 2.6 and 7.8 s at seed 2.
 
@@ -56,7 +56,8 @@ With the corrected emulator, 0.5.0 does not collapse in this case. The double we
 of 4 s lasted half a minute. It now falls to zero within 8 s. During the shortage and just after it, p99 is still 3 to 4 s above 0.5.0's.
 
 **One slow machine is not shown to be harmless.** In layout A, one of the eight shards got four busy loops and syncs of 100 ms on average. Its peak members had a p50 of
-6.2 s and sent no sync request. The others had 2.1 to 2.4 s, and a p99 of 8 to 11 s. Their own cores were 77 to 100% busy, and the run has no control.
+6.2 s and sent no sync request. Payments between other members had a p50 of 2.2 s and a p99 of 5.5 s.
+Their own cores were 77 to 100% busy, and the run has no control.
 
 ## Simulation
 
@@ -72,7 +73,8 @@ its input and syncs as 0.5.0 did. Cells are seeds 1 to 4.
 | Sync requests | 222, 105, 72, 138 | 6, 1, 2, 6 |
 | False suspensions | 2, 4, 2, 3 | 0, 0, 0, 0 |
 
-Simulated nodes share no core, so the needless work shows on every seed and the lasting collapse on one. When 10 of the 24 voters needed 12 ms per datagram, their sockets
+Simulated nodes share no core, so the needless work shows on every seed and the lasting collapse on one. On 0.5.0's own engine, seed 1 recovers within 10 s, and the
+test of this case fails there only by its limit on events sent again. When 10 of the 24 voters needed 12 ms per datagram, their sockets
 overflowed and they were suspended with the horizon too: 4 and 6 times, against 1 and 4.
 
 ## Wrong guesses
