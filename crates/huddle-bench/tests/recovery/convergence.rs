@@ -135,7 +135,6 @@ fn a_suspended_voter_returns_while_a_third_of_the_roster_floods() {
 }
 
 #[test]
-#[should_panic(expected = "bug 426")]
 fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
     let settings = "
         duration_s = 12

@@ -45,8 +45,8 @@ pub enum Reception {
 
 /// Decodes blobs from the symbols of any senders.
 ///
-/// Unsigned symbols of all senders add up, so anyone can spoil them. Signed symbols decode per signer, and no unsigned
-/// symbol displaces them.
+/// Unsigned symbols of all senders add up, so anyone can spoil them. Signed symbols add up too unless one is wrong,
+/// and then decode per signer. No unsigned symbol displaces them.
 #[derive(Default)]
 pub struct BlobReceiver {
     partials: BTreeMap<PartialId, PartialBlob>,
@@ -76,7 +76,8 @@ impl BlobReceiver {
         partial.last_use = self.symbol_count;
         let held_count = partial.symbols.len();
         let symbols = partial.symbols.iter().map(|(index, data)| (*index, &data[..]));
-        match fountain::decode_symbols(id.blob_bytes, layout, symbols) {
+        let decoded = fountain::decode_symbols(id.blob_bytes, layout, symbols);
+        match decoded.or_else(|| self.decode_across_signers(id, layout)) {
             Some(bytes) if BlobTag::compute(&bytes) == id.tag => {
                 self.partials.retain(|other, _| other.tag != id.tag);
                 Reception::Complete(bytes)
@@ -90,6 +91,20 @@ impl BlobReceiver {
                 Reception::Corrupt
             }
         }
+    }
+
+    /// Returns the blob of the signed partial `id`, if the symbols of all its signers decode to it. A failure blames nobody.
+    fn decode_across_signers(&self, id: PartialId, layout: Layout) -> Option<Vec<u8>> {
+        id.signer?;
+        let is_same_blob =
+            |other: &PartialId| other.signer.is_some() && PartialId { signer: id.signer, ..*other } == id;
+        let partials = self.partials.iter().filter(|(other, _)| is_same_blob(other));
+        let symbols = partials.flat_map(|(_, partial)| &partial.symbols).map(|(index, data)| (*index, &data[..]));
+        // Beyond that count a signer is dishonest, and further attempts would only take time.
+        let symbols = Some(BTreeMap::from_iter(symbols))
+            .filter(|symbols| symbols.len() <= layout.symbol_count + MAX_EXTRA_SYMBOL_COUNT)?;
+        fountain::decode_symbols(id.blob_bytes, layout, symbols.into_iter())
+            .filter(|bytes| BlobTag::compute(bytes) == id.tag)
     }
 
     fn evict_least_recent(&mut self, is_signed: bool) {

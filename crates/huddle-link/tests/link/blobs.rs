@@ -161,6 +161,20 @@ fn wrong_symbols_spoil_an_unsigned_transfer_but_not_a_signed_one() {
     assert!(results == [Reception::Corrupt, Reception::Complete(generate_bytes(20_000))]);
 }
 
+/// Bug 3040.
+#[test]
+fn symbols_of_two_signers_add_up() {
+    let (mut receiver, mut results) = (BlobReceiver::default(), Vec::new());
+    for index in [1, 2] {
+        let key = SecretKey::from_seed([index; 32]);
+        let order = Order { signing_key: Some(key.clone()), ..create_order(Instant(0), 20_000, 0) };
+        let mut sender = create_sender(1000 * u16::from(index), order);
+        let symbols = (0..14).map(|_| Symbol::parse(&build_symbol(&mut sender).unwrap()).unwrap());
+        results.extend(symbols.map(|symbol| receiver.insert_symbol(symbol, Some(key.get_public_key()))));
+    }
+    assert!(results.contains(&Reception::Complete(generate_bytes(20_000))));
+}
+
 #[test]
 fn a_signed_request_gets_half_of_the_symbols_among_any_number_of_unsigned_ones() {
     let mut sender = BlobSender::new(1000, 0);
