@@ -29,7 +29,10 @@ These are the study's prototypes. Times are in seconds, and ✗ did not converge
 | All | 7.7 | 2.6, at full length |
 
 On seed 1 with 25 s of load, `flood` went from a p99 of 47 s without convergence to 12 s with the estimate alone. With all four its median was 1.9 s and its p99 10.6 s,
-and on seed 7710002 they were 2.6 and 10.2 s.
+and on seed 7710002 they were 2.6 and 10.2 s. Seeds 1 to 4 of 26 fork bombs among 80 converge 10 to 13 s after the load.
+
+Without any change to catch-up, shortened runs of seed 1 converge with a p99 of 2.9 s in `dishonest` and 5.0 s in `dishonest_recovery`. Their slowest arrivals take 33 and
+31 s, and bug 1620's scenario converged on only one of four seeds.
 
 ## What the prototypes cost honest groups
 
@@ -40,8 +43,8 @@ and on seed 7710002 they were 2.6 and 10.2 s.
 | `weak_members` | Blocking pulls replaced the ordinary ones after 0.7 s. Those leave out what the decoder will solve, and fetch the rest at once. Weak voters fell behind again every few seconds. | 2 s, unless a sync or a flood hinders the ordinary pulls | Half size, unaffected p99 on seeds 1 and 2: 1.6 and 2.7 s, 2.4 and 3.0 s, 1.3 and 2.3 s |
 | The same | On a channel that honest members had filled, the further symbols prolonged the congestion. | Only among marked flooders | Not measured by itself |
 | Arrivals in `failure_at_peak` | The server waited for idle airtime with 8 ms or less in its real queue. Turns yield only to a stream that they overhear. | 40 ms may exceed the estimate while acknowledgements are timely | Half size, median arrival: 3.5 and 4.5 s, 7.2 and 4.9 s, 4.1 and 4.5 s |
-| `crowded_channel` | Presumably the other groups' 400 senders counted as backlogged, and collisions as overdue acknowledgements. Not traced. | Only the own group counts for both | Seed 1, p99: 2.1 s, 3.8 s, not yet measured. Earlier builds gave 2.2 to 5.7 s. |
-| `pocketed` | Answers to returners ended after one frame whenever the channel was full. The unaffected p99 stays at 1.2 to 1.3 s. | Only marked flooders shorten answers | Shortened, seed 1: p99 2.8, 4.7 and 3.3 s, and median arrival 5.1, 5.6 and 4.8 s |
+| `crowded_channel` | Presumably the other groups' 400 senders counted as backlogged, and collisions as overdue acknowledgements. Not traced. | Only the own group counts for both | No gain shown. Seed 1, p99: 2.1, 3.8 and 4.0 s. Seed 2: 3.5 s before and 3.4 s after. Earlier builds gave 2.2 to 5.7 s. |
+| `pocketed` | Answers to returners ended after one frame whenever the channel was full. The unaffected p99 stays at 1.2 to 1.3 s. | Only marked flooders shorten answers | Shortened, seed 1: p99 2.8, 4.7 and 3.0 s, median arrival 5.1, 5.6 and 4.8 s, and slowest 9.3, 10 and 13 s |
 | Memory | 64 retained events per voter instead of 24 are 3,200 more in a full group, an estimated 8 MB. | 64 only while a peer pulls old events, or a flooder is marked | Not measured |
 
 ## Failed or dropped

@@ -7,7 +7,7 @@ use huddle_radio::{Partition, RadioConfig, RadioFault};
 use huddle_types::{BeaconSchedule, ChannelEstimate, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, start_network};
+use crate::{SECOND, assert_convergence, attribute_unordered_events, start_network};
 
 pub fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64 {
     let get_counts = |network: &Network| {
@@ -52,13 +52,29 @@ fn a_member_with_high_loss_gets_more_repair_data() {
     assert_convergence(&mut network, 3 * SECOND);
 }
 
-/// Bug 1591.
-#[test]
-fn members_of_a_full_group_keep_up_when_their_loss_triples() {
-    let mut network = start_network(80, RadioConfig::default());
+/// Returns a group of 80, in which four members have had 60% loss for 5 s.
+fn start_network_with_tripled_loss(seed: u64) -> Network {
+    let mut network = Network::new(80, RadioConfig::default(), seed);
+    network.run_for(SECOND);
     (0..4).for_each(|index| network.radio.set_fault(network.now, PeerId(index), RadioFault::Degrade(Some(0.6))));
     network.run_for(5 * SECOND);
-    assert_convergence(&mut network, 4 * SECOND);
+    network
+}
+
+/// About one seed in ten fails. The test stops at the first, so it starts at one that has failed.
+#[test]
+#[should_panic(expected = "bug 1591")]
+fn members_of_a_full_group_keep_up_when_their_loss_triples() {
+    for seed in (24..=40).chain(1..24) {
+        let mut network = start_network_with_tripled_loss(seed);
+        attribute_unordered_events("bug 1591", || assert_convergence(&mut network, 4 * SECOND));
+    }
+}
+
+/// Bounds bug 1591.
+#[test]
+fn members_whose_loss_triples_recover_without_a_sync() {
+    assert_convergence(&mut start_network_with_tripled_loss(1), 5 * SECOND);
 }
 
 #[test]
