@@ -67,3 +67,16 @@ The wrong guess was that throughput alone was short. Dozens of gaps of a few rec
 that ended just before a member's gap still seemed useful, so members kept requesting it from each other.
 
 **Cost.** Other members' backfill waits behind a restored one's. **Test.** Seed 2 of `random_faults_of_24_to_80_honest_members_on_the_default_radio_converge`.
+
+## Failed: the oldest gap first
+
+The member with the oldest gap won the contention, and each query started at its first gap. The guess was that random order sends recent gaps once per sleeper.
+These are the test's 30 members over 180 s. A sample counts only the members that are awake and level, so it is lower than the test's figure.
+
+| Seed | Most missing entries: random order | Oldest first | Oldest gap: random order | Oldest first |
+| --- | --- | --- | --- | --- |
+| 4 | 25,063 | 20,018, up to 162 s | 67 s | 69 s |
+| 1 | Not run | 12,608 | Not run | 55 s |
+
+That is no gain, so it is not in the code. On both seeds the missing entries follow the number of sleepers and vary fivefold within 20 s. So the ratio of two samples, which the tests
+bound by 1.5, can fail although backfill keeps up. `six_hours` was not run.

@@ -10,4 +10,6 @@
 - **Possible fixes.** Mark a flooder by its share of the requests, whatever the airtime. Or charge the answers to one requester as one sender.
 - **Frequency.** Six pauses among 43 members with one such flooder converged on two seeds of two, with catch-ups of at most 8 s.
   On a later build, four of five seeds of the scenario itself did not converge within 40 s.
+- **Partial fix.** [Budgets for requests and changes to the client](../cheats-and-catch-up.md), with bugs [3040](bug-3040-symbols-counted-but-not-added-up.md) and [3041](bug-3041-requests-wait-behind-own-messages.md).
+  Seven of eight seeds now converge within 40 s. Seed 77003050 does not, although it did one commit earlier, and was not traced.
 - **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.

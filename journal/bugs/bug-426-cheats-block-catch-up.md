@@ -1,6 +1,6 @@
 # Bug 426: cheats keep honest members from catching up
 
-**Found by** the scenarios `dishonest` and `dishonest_recovery`, and traced by the convergence tester, a model. **Still open.**
+**Found by** the scenarios `dishonest` and `dishonest_recovery`, and traced by the convergence tester, a model. **Partly fixed:** its test converges on all 12 seeds, but an arrival can still take 37 s. [The latest changes and results](../cheats-and-catch-up.md) supersede the figures below.
 
 **How it shows.** Newcomers among forgers and flooders need tens of seconds, or do not arrive before the run ends.
 
@@ -18,7 +18,7 @@ bytes, and a request also lists the 8 that are furthest along (`forged_checkpoin
 **What remains.** Under a flood a server has about 2 kB/s, so a checkpoint is 15 s old or more when it is installed, and the buffered frames often do not bridge that. Halving the turns' share during a stream did not help (3 of 5 seeds, against 4). A strict request has no such guarantee, and forgers make every request strict. Extending it was rejected: one cheat's signed requests could then claim it at every server.
 Under a flood the journal also grows faster than the stream delivers it.
 
-**Test.** `newcomers_catch_up_among_forgers_withholders_and_flooders` is expected to fail.
+**Test.** `newcomers_catch_up_among_forgers_withholders_and_flooders`.
 
 **Cost.** Over several hops, several servers now take that airtime at once. At 250 kbit/s the median p99 of ten seeds was 58 s with the fix and 44 s without, which is within the spread between builds.
 
