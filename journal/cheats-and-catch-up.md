@@ -28,7 +28,7 @@ Requiring a signature on a contended server excludes newcomers, which have no ac
 | Run | Before | After |
 | --- | --- | --- |
 | The test of 426, seeds 1 to 12 | Expected to fail | All converge, in 4 to 35. The slowest arrival is 37, and two seeds exceed 30. |
-| The test of 1620 | Most seeds failed | 77003050 does not converge in 40. 77003051 and 77003053 to 77003058 do, in 12 to 29. |
+| The test of 1620 | Most seeds failed | 77003050 and 77003052 do not converge in 40. The other eight do, in 11 to 29. |
 | `dishonest_recovery`, 45 s, seed 8820001: median and slowest arrival | 62 for the slowest of the full scenario | 18, 31; 22, 45 before the last commit |
 | `dishonest`, 24 s, before the last commit: slowest arrival | 12 to 31 on three seeds of the full scenario | 15 on seed 27182001, and 27 on 8820002 |
 | Nine of 28 run `request_flood`: slowest arrival | Not run | 4.8 |

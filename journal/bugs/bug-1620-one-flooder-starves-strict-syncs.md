@@ -11,5 +11,5 @@
 - **Frequency.** Six pauses among 43 members with one such flooder converged on two seeds of two, with catch-ups of at most 8 s.
   On a later build, four of five seeds of the scenario itself did not converge within 40 s.
 - **Partial fix.** [Budgets for requests and changes to the client](../cheats-and-catch-up.md), with bugs [3040](bug-3040-symbols-counted-but-not-added-up.md) and [3041](bug-3041-requests-wait-behind-own-messages.md).
-  Seven of eight seeds now converge within 40 s. Seed 77003050 does not, although it did one commit earlier, and was not traced.
+  Eight of ten seeds now converge within 40 s. Seeds 77003050 and 77003052 do not, although they did one commit earlier, where 77003053 failed instead. Their cause is unknown.
 - **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.

@@ -18,7 +18,7 @@ fn a_flood_neither_stalls_the_group_nor_hides_a_fork() {
     assert!(report.is_clean() && findings.transfers.pending == 0 && findings.exposed_count == 1, "{report}");
 }
 
-/// The scenario of campaign seed 77003050, with a drain of 40 s. The test stops at the first seed that fails, as about one in ten does.
+/// The scenario of campaign seed 77003050, with a drain of 40 s. The test stops at the first seed that fails, as about two in ten do.
 #[test]
 #[should_panic(expected = "bug 1620")]
 fn sleepers_catch_up_beside_one_unmarked_flooder() {
