@@ -11,5 +11,6 @@
 - **Frequency.** Six pauses among 43 members with one such flooder converged on two seeds of two, with catch-ups of at most 8 s.
   On a later build, four of five seeds of the scenario itself did not converge within 40 s.
 - **Partial fix.** [Budgets for requests and changes to the client](../cheats-and-catch-up.md), with bugs [3040](bug-3040-symbols-counted-but-not-added-up.md) and [3041](bug-3041-requests-wait-behind-own-messages.md).
-  Eight of ten seeds now converge within 40 s. Seeds 77003050 and 77003052 do not, although they did one commit earlier, where 77003053 failed instead. Their cause is unknown.
+  Eight of ten seeds now converge within 40 s. Seeds 77003050 and 77003052 do not, although they did one commit earlier, where 77003053 failed instead. In the first, the member received about 1.5 signed symbols per second, so each checkpoint was too old before it was complete.
+  A strict stream has no guaranteed airtime, which is the next suspect.
 - **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.
