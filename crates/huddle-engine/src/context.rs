@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use huddle_ledger::Ledger;
-use huddle_link::Recipient;
+use huddle_link::{MemberId, Recipient};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
     Account, AccountId, EventRef, Instant, Item, Position, PublicKey, ReadHorizon, SecretKey, Verifier, VoterId,
@@ -53,6 +53,8 @@ pub(crate) enum Effect {
     VoterIdsChanged,
     /// Gossip must pull this event.
     PullEvent(EventRef),
+    /// This member says that it holds the events that gossip must pull.
+    SuggestPullServer(MemberId),
     /// An input of the rule for creating an event has changed.
     CreationRuleStale,
     /// Another member has pinged this voter.

@@ -29,6 +29,8 @@ const VOTER_WEIGHT: u32 = 4;
 const MAX_UNANSWERED_COUNT: u32 = 6;
 /// The probability that a pull goes to the oldest voter that answers, and to an older one that does not.
 const HUB_PROBABILITIES: (f64, f64) = (0.85, 0.1);
+/// The probability that a pull goes to the suggested server. The suggestion may be forged, so it does not get every pull.
+const SUGGESTION_PROBABILITY: f64 = 0.75;
 /// The part of a node's share that its pulls and the headers of their answers take.
 const POLL_OVERHEAD_FRACTION: f64 = 0.25;
 /// The interval between pulls in units of the answer time, and how often a pulled event is then sent. On its own link a
@@ -61,6 +63,8 @@ pub(crate) struct Unicast {
     answer_bytes: f64,
     hello_at: Option<Instant>,
     hello_count: u32,
+    /// A member that has said since the last pull that it holds the missing events.
+    pub suggested_server: Option<MemberId>,
 }
 
 impl Unicast {
@@ -76,6 +80,7 @@ impl Unicast {
             answer_bytes: 0.0,
             hello_at,
             hello_count,
+            suggested_server: None,
         }
     }
 
@@ -186,13 +191,16 @@ impl Unicast {
 
     /// Chooses the receiver of a pull that should go to `server`, and counts the pull as unanswered.
     pub fn select_server(&mut self, now: Instant, server: Option<VoterId>, rng: &mut impl Rng) -> Option<PeerId> {
+        let suggested = self.suggested_server.take().filter(|_| rng.random_bool(SUGGESTION_PROBABILITY));
         let voters = self.list_voters();
         let is_hub = |(_, neighbor): &&(PeerId, &Neighbor)| {
             let is_answering = neighbor.unanswered_count < MAX_UNANSWERED_COUNT;
             self.has_hub() && rng.random_bool(if is_answering { HUB_PROBABILITIES.0 } else { HUB_PROBABILITIES.1 })
         };
-        let preferred =
-            voters.iter().find(|(_, neighbor)| neighbor.voter == server).or_else(|| voters.iter().find(is_hub));
+        let preferred = suggested
+            .and_then(|member| voters.iter().find(|(_, neighbor)| neighbor.member == Some(member)))
+            .or_else(|| voters.iter().find(|(_, neighbor)| neighbor.voter == server))
+            .or_else(|| voters.iter().find(is_hub));
         let get_weight = |(_, neighbor): &(&PeerId, &Neighbor)| {
             (if neighbor.voter.is_some() && !self.is_sparse() { VOTER_WEIGHT } else { 1 })
                 << ((MAX_UNANSWERED_COUNT - neighbor.unanswered_count.max(1)) / 2)

@@ -150,6 +150,7 @@ impl Engine {
                 Effect::ReportOutdated => self.report.mark_outdated(),
                 Effect::VoterIdsChanged => self.apply_roster(),
                 Effect::PullEvent(event) => self.gossip.request_event(self.now, event),
+                Effect::SuggestPullServer(member) => self.gossip.suggest_server(member),
                 Effect::CreationRuleStale => self.creator.mark_stale(),
                 Effect::OverheardPing(voter) => self.monitor.record_ping(self.now, self.ledger.roster(), voter),
                 Effect::ExposeVoter(voter) => self.consensus.expose_voter(voter),

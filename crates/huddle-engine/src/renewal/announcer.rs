@@ -130,9 +130,15 @@ impl Announcer {
         (!self.recipients.is_empty()).then_some(self.copy_due_at)
     }
 
-    pub fn pop_recipient(&mut self, now: Instant) -> Option<PublicKey> {
+    /// Returns the recipient of the next copy, or `None` for a message to all, which replaces the copies for the voters that
+    /// `is_unaddressed` selects.
+    pub fn pop_recipient(&mut self, now: Instant, is_unaddressed: impl Fn(&PublicKey) -> bool) -> Option<PublicKey> {
         self.copy_due_at = now + MAX_COPY_INTERVAL;
-        self.recipients.pop()
+        let recipient = self.recipients.pop().filter(|key| !is_unaddressed(key));
+        if recipient.is_none() {
+            self.recipients.retain(|key| !is_unaddressed(key));
+        }
+        recipient
     }
 
     /// Returns the announcement for `recipient` or for all of `keys`, without the parts that they have or probably get from

@@ -86,8 +86,9 @@ impl VoterRenewal {
         self.signing.iter_mut().for_each(|plan| plan.record_signatures(&state, context.verifier));
         self.has_request |= state.height == height && matches!(state.stage, Stage::Stopped | Stage::Signed);
         // A lost store takes no turns, so only its tips reveal the events that ended its later blocks.
-        if state.height >= height {
-            self.request_tips(context, consensus, &tips);
+        if state.height >= height && self.request_tips(context, consensus, &tips) && self.is_blocking(height) {
+            // No turn spreads these events any more, and the sender may be their only holder.
+            context.push_effect(Effect::SuggestPullServer((&state.key).into()));
         }
         self.announcer.record_state(state.clone(), signature);
         let presence_cutoff = context.now.saturating_sub(BLOCK_TIMEOUT);
@@ -186,7 +187,9 @@ impl VoterRenewal {
         let is_due =
             context.check_timer(deadline.map(|deadline| link.get_grant_time(TrafficClass::Message).min(deadline)));
         if is_due {
-            let recipient = self.announcer.pop_recipient(context.now);
+            // A message to a voter without a known address goes to every link, so one serves all such voters.
+            let is_unaddressed = |key: &PublicKey| link.is_shared_unicast() && link.needs_large_flood(key.into());
+            let recipient = self.announcer.pop_recipient(context.now, is_unaddressed);
             self.send_announcement_to(context, recipient);
         }
         is_due

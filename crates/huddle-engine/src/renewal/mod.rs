@@ -112,13 +112,16 @@ impl VoterRenewal {
         build_notice(node.ledger, &self.build_own_view(node, signer), &self.negotiation, situation)
     }
 
-    /// Requests those of `tips` that would change the own cut, including the other side of a fork.
-    fn request_tips(&mut self, context: &mut Context, consensus: &Consensus, tips: &[EventRef]) {
+    /// Requests those of `tips` that would change the own cut, including the other side of a fork. Returns whether any would.
+    fn request_tips(&mut self, context: &mut Context, consensus: &Consensus, tips: &[EventRef]) -> bool {
+        let mut has_requested = false;
         for (&tip, own_tip) in tips.iter().zip(Cut::new(context.ledger, consensus).tips) {
             if tip.id.voter == own_tip.id.voter && tip > own_tip {
                 context.push_effect(Effect::PullEvent(tip));
+                has_requested = true;
             }
         }
+        has_requested
     }
 
     /// Takes the next step of a renewal, and returns whether one was due. No commit may be running.
@@ -304,7 +307,7 @@ impl VoterRenewal {
                 }
                 self.signing = Some(plan);
             }
-            Err(RenewalError::OtherEvents) => self.request_tips(context, consensus, &cut.tips),
+            Err(RenewalError::OtherEvents) => _ = self.request_tips(context, consensus, &cut.tips),
             Err(error) => {
                 tracing::warn!(%error, "refusing to renew the voter ids");
                 self.refusal = Some((cut_hash, error));

@@ -36,7 +36,9 @@ impl Topology {
         if self.medium == Medium::Broadcast {
             self.neighbor_count + 1 < self.voter_count || self.is_sparse()
         } else {
-            self.neighbor_count <= MAX_MESH_LINK_COUNT
+            // The members of a shared channel have no limit on their links, and a flood there delays all of them.
+            self.is_sparse()
+                || self.medium == Medium::Unicast && self.neighbor_count <= MAX_MESH_LINK_COUNT
                 || ((self.neighbor_count + 1) as f64) < MIN_LINKED_FRACTION * self.voter_count as f64
         }
     }

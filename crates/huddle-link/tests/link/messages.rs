@@ -113,6 +113,19 @@ fn unicast_message_to_a_neighbor_or_a_requester_is_one_frame() {
     }
 }
 
+/// Bug 3180. Members that pull from a hub hear each other only every few minutes.
+#[test]
+fn message_to_a_silent_neighbor_on_a_shared_unicast_channel_is_one_frame() {
+    let mut network = create_unicast_network(Medium::SharedUnicast, 12);
+    network.run_for(35.0);
+    for receiver in 1..12 {
+        let start_count = network.get_statistics().total.frame_count;
+        send_message(&mut network, 0, Recipient::Member(get_sender(receiver).member), b"state");
+        network.run_for(1.0);
+        assert_eq!(network.get_statistics().total.frame_count - start_count, 1);
+    }
+}
+
 /// Returns the airtime ratio while 12 members together send `requests_per_s`.
 fn measure_request_airtime(network: &mut Network, requests_per_s: usize, duration_s: usize) -> f64 {
     let start = network.get_statistics();
