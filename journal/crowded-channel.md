@@ -68,6 +68,7 @@ just when several groups fill the channel.
 | --- | --- | --- |
 | `campsite`: p50 and p99, s; formation, s | 2.4, 7.9; 76 | 0.84, 2.2; 98 (90 s of load) |
 | `crowded_channel`: p99, and the arrivals' p50 and p99, s | 4.0; 10.7, 15 | 3.1; 9.5, 19 |
+| `festival_channel` for 60 s: p50 and p99, s; airtime | 0.46, 1.26; 43% | 0.43, 1.15; 47% |
 
 When nine groups of `crowded_channel` wake together, each holds half of the channel, and the offered load is 1.6 for one second. The level is then 1 within that second.
 

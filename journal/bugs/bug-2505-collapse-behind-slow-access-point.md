@@ -31,6 +31,7 @@ Simulated, one run each. "Short" has 55 s of load, and an absence from 10 to 35 
 | **With 2.5 intervals** | 7710002 to 7710004, short | 2.7, 2.4, 3.5 | 10, 7.0, 8.0 |
 | That, with at least 1.1 symbols per event | 7710002, short | 2.7 | 7.7 |
 
+With all fixes, seed 7710001 has a p99 of 2.6 s in full, and the short runs of seeds 7710003 to 7710009 have 2.4, 3.8, 2.3, 3.4, 3.6, 2.5 and 2.4 s. All converge.
 The rarer trains were not measured by themselves.
 
 **A wrong guess:** that several servers, which hear each other only a beacon later, overloaded the channel together. One server did it alone.

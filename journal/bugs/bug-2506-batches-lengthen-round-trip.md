@@ -21,6 +21,7 @@ One run each. The cells are p50 and p99 in ms. Real runs had 40 s of load, the c
 | A period that returns sooner after a checkpoint, grows with collisions, and no trains during those | | 980, 1,739 | 968, 1,851 |
 | **Each staged event keeps its time** | 785, 1,114 | 856, 1,191 | 893, 1,402 |
 
+On the further seed 8841004, real runs had 832 and 1,905 ms in release 0.4.1, and 870 and 1,886 ms with the fix.
 Shorter batches would cost about 40% more wake-ups. The fix costs 8 bytes per staged event.
 
 **Wrong guesses:** that the period's tolerance on a contended channel kept it too long, although the releases had equal periods; and that the creator noticed a collision too late.
