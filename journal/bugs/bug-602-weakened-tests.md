@@ -12,7 +12,7 @@ two of the link's. **The restored tests that fail are still open**, and no fix w
 | `answers_to_several_flooders_together_…`, for the deleted tests of request floods | Passes |
 | `several_flooders_delay_no_payment_by_seconds` | Expected failure of [the floods](bug-429-floods-stop-the-group.md): 3.3 s against 3 s, with four flooding customers |
 | `eighty_members_converge_after_partitions_crashes_and_cheats` | New, and passes on the one seed that was tried, in 160 s of one core |
-| `…_false_anchors_follows_a_group_of_forty` | Expected failure: 16 s against 10 s. It must still converge. |
+| `…_false_anchors_follows_a_group_of_forty` | Passes: 2.8 to 4.5 s against 10 s on seeds 1 to 12. It took 16 s before; the change that fixed it was not isolated. |
 | `kitty_meets_its_latency_limit` | Expected failure: a p99 of 1,001 ms against 1,000 |
 | `walk_up_meets_its_arrival_limit` | Expected failure since the fixes of purchases: 1,606 ms against 1,500 |
 | `requests_of_an_idle_group_take_a_fifth_…` | Expected failure: 63% of the airtime against 20%. Messages may use what the turns leave, because a renewal needs many. |

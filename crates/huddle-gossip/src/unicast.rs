@@ -29,6 +29,8 @@ const VOTER_WEIGHT: u32 = 4;
 const MAX_UNANSWERED_COUNT: u32 = 6;
 /// The probability that a pull goes to the oldest voter that answers, and to an older one that does not.
 const HUB_PROBABILITIES: (f64, f64) = (0.85, 0.1);
+/// The hub copies its turns to the voters that have sent it nothing for this many periods.
+const IDLE_PERIOD_COUNT: u32 = 2;
 /// The probability that a pull goes to the suggested server. The suggestion may be forged, so it does not get every pull.
 const SUGGESTION_PROBABILITY: f64 = 0.75;
 /// The part of a node's share that its pulls and the headers of their answers take.
@@ -179,7 +181,11 @@ impl Unicast {
                 false => vec![Destination::Broadcast],
             };
         } else if self.has_hub() {
-            return Vec::from_iter(self.find_hub().map(Destination::Peer));
+            if let Some(hub) = self.find_hub() {
+                return vec![Destination::Peer(hub)];
+            }
+            // A voter that is idle sends no pulls, so only the hub's turn can show it that the group is busy again.
+            voters.retain(|(_, neighbor)| now - neighbor.heard_at > period * IDLE_PERIOD_COUNT);
         }
         let first_turn = now + self.min_answer_time.mul_f64(FIRST_TURN_OFFSET);
         let get_wait_us = |neighbor: &Neighbor| {

@@ -108,7 +108,6 @@ fn a_member_that_restores_with_false_anchors_follows_the_group() {
 }
 
 #[test]
-#[should_panic(expected = "bug 602")]
 fn a_member_that_restores_with_false_anchors_follows_a_group_of_forty() {
     assert_following_after_false_anchors::<39>();
 }
@@ -127,7 +126,7 @@ fn assert_following_after_false_anchors<const RETURNER: u32>() {
     let elapsed = group.0.get_time() - start;
     group.wait_for_phase(RETURNER, Phase::Voting);
     group.assert_convergence();
-    assert!(elapsed <= Duration::from_secs(10), "bug 602: the member follows only after {elapsed:?}");
+    assert!(elapsed <= Duration::from_secs(10), "the member follows only after {elapsed:?}");
 }
 
 /// Sends its next event until `switch_time`, and from then on another side of it and a child of that side.

@@ -117,3 +117,16 @@ fn voters_pull_from_the_joiners_that_have_replaced_their_links() {
                   {at_s = 1, kind = 'join', count = 12, spread_s = 6}]",
     );
 }
+
+/// Bug 3182. The group is idle before most payments.
+#[test]
+fn hub_notifies_idle_voters_of_a_payment() {
+    for seed in 1..=3 {
+        let text = format!(
+            "name = 'idle'\nseed = {seed}\nduration_s = 90\ngroup.members = 12\nload.transfers_per_s = 0.1\n\
+             radio.medium = 'shared_unicast'"
+        );
+        let report = run_scenario(&Scenario::parse(&text, &[]).unwrap()).unwrap();
+        assert!(crate::is_successful(&report) && report.findings.latency_ms.p99 < 10_000.0, "{report}");
+    }
+}
