@@ -10,6 +10,8 @@ use huddle_types::{BeaconSchedule, Instant};
 
 /// The silence that ends a burst. A shorter beacon interval leaves no window worth keeping to.
 const MIN_SILENCE: Duration = Duration::from_millis(25);
+/// About 20 beacons of 102.4 ms. Bursts that are further apart come from a sender's timer.
+const MAX_INTERVAL: Duration = Duration::from_secs(2);
 /// A few voters' turns are periodic too, and a short burst meets few transmissions.
 const MIN_BURST_DATAGRAMS: u32 = 8;
 /// This many consecutive bursts must be a whole number of intervals apart, within the tolerance.
@@ -131,7 +133,7 @@ impl BeaconDetector {
         let interval = divide_span(last.start - first.start, gaps.min()?);
         let beacon = Beacon { interval, first_start: first.start, start: first.start, expires_at: first.start };
         let has_window = 2 * (self.typical_duration + GUARD_TIME) <= beacon.interval;
-        (has_window && self.bursts.iter().all(|burst| beacon.is_on_time(burst)))
+        (has_window && interval <= MAX_INTERVAL && self.bursts.iter().all(|burst| beacon.is_on_time(burst)))
             .then(|| beacon.confirm_start(last.start))
     }
 }
@@ -216,6 +218,14 @@ mod tests {
             true => 0,
             false => 10 + index * 17 % 50,
         });
+        assert!(!detector.is_detected());
+    }
+
+    /// Bug 3183.
+    #[test]
+    fn periodic_bursts_that_are_seconds_apart_give_no_schedule() {
+        let mut detector = BeaconDetector::default();
+        (1..=10).for_each(|index| record_burst(&mut detector, 8000 * index, 60, 60));
         assert!(!detector.is_detected());
     }
 
