@@ -25,6 +25,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Repairing loss on a shared channel](coded-repair.md)
 - [One kind of pull](pulls.md)
 - [Floods, and the forks that they hid](floods.md)
+- [The transport's queue, blocking pulls and answers by requester](transport-queue.md)
 - [Sealing, messages and blobs](link-layer.md)
 - [Broadcast over several hops](multi-hop.md)
 - [Ranked relays over several broadcast hops](relays.md)
@@ -43,6 +44,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [What a quiet group costs](quiet-groups.md)
 - [Refusing submissions under overload](overload.md)
 - [Voters that are short of CPU](cpu-shortage.md)
+- [A node's own lateness](read-horizon.md)
+- [Where a node's CPU time goes](cpu-profile.md)
 - [Lowering a node's CPU time and writes](node-cost.md)
 - [What a node costs, and how it receives](phone-cost.md)
 - [Group commit](group-commit.md)
@@ -69,6 +72,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Payments and settlement
 
+- [The founder's transfers in a statement](founder-transfers.md)
 - [Settlement by obligation](settlement-by-obligation.md)
 - [Links between the groups of a kitty](links-between-groups.md)
 - [Pending requests without a quorum](pending-requests.md)
@@ -93,6 +97,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The device store](device-store.md)
 - [Older groups are read-only archives](archives.md)
 - [Catch-up](catch-up.md)
+- [Snapshots that take longer than the buffer covers](large-snapshots.md)
+- [Keeping cheats from taking a member's server](cheats-and-catch-up.md)
 - [Who may give up a copy of the log](log-replication.md)
 - [When a restarted node may sign and report](restart-and-freshness.md)
 - [Detecting a restored store](rollback-counter.md)
@@ -112,6 +118,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Testing
 
 - [Checks of the fixes to version 5](review-of-fixes-to-version-5.md)
+- [Review of the site harness's corrections](review-of-the-site-harness.md)
 - [One driver for processes and simulation](simulator.md)
 - [Simulating whole devices](device-simulation.md)
 - [The random campaign](campaign.md)
