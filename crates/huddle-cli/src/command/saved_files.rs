@@ -157,37 +157,49 @@ impl ExportedEntry {
 
 struct ExportRow {
     fields: [Option<String>; 5],
-    /// The CSV columns with a value that every later export has too, or with a user's note.
+    /// The CSV columns with a value or a user's note.
     filled_columns: BTreeSet<usize>,
+    /// The CSV columns for the name and the key of each account whose key the row has.
+    label_columns: BTreeSet<usize>,
+}
+
+impl ExportRow {
+    /// Returns whether this row fills each cell that `old` fills, except for an archived account that the node no longer knows.
+    fn has_cells_of(&self, old: &Self) -> bool {
+        let is_forgotten = |index| old.label_columns.contains(index) && !self.label_columns.contains(index);
+        old.filled_columns.difference(&self.filled_columns).all(is_forgotten)
+    }
 }
 
 /// The column names of an export, which are `None` for JSON, and its entries by position.
 type Export = (Option<csv::StringRecord>, BTreeMap<u64, ExportRow>);
 
-/// Omits the name and the key of each account that has a key, because the node may no longer know an archived one.
-fn list_filled_columns(header: &csv::StringRecord, record: &csv::StringRecord) -> BTreeSet<usize> {
+/// Returns the value of [`ExportRow::label_columns`].
+fn list_label_columns(header: &csv::StringRecord, record: &csv::StringRecord) -> BTreeSet<usize> {
     let is_label = |name: &str| {
         let key_column = format!("{}_key", name.trim_end_matches("_key"));
         header.iter().zip(record).any(|(name, cell)| name == key_column && cell.parse::<PublicKey>().is_ok())
     };
-    (0..record.len()).filter(|&index| !record[index].is_empty() && !is_label(&header[index])).collect()
+    (0..record.len()).filter(|&index| is_label(&header[index])).collect()
 }
 
 fn read_export(path: &Path) -> Result<Export> {
     let reader = BufReader::new(File::open(path)?);
-    let build_row = |entry: ExportedEntry, filled_columns| {
+    let build_row = |entry: ExportedEntry, (filled_columns, label_columns)| {
         let (position, fields) = entry.into_fields();
-        (position, ExportRow { fields, filled_columns })
+        (position, ExportRow { fields, filled_columns, label_columns })
     };
     if !has_prefix(path, &[CSV_EXPORT_PREFIX])? {
         let entries: Vec<ExportedEntry> = serde_json::from_reader(reader)?;
-        return Ok((None, entries.into_iter().map(|entry| build_row(entry, BTreeSet::new())).collect()));
+        return Ok((None, entries.into_iter().map(|entry| build_row(entry, Default::default())).collect()));
     }
     let mut reader = csv::Reader::from_reader(reader);
     let (header, mut rows) = (reader.headers()?.clone(), BTreeMap::new());
     for record in reader.records() {
         let record = record?;
-        rows.extend([build_row(record.deserialize(Some(&header))?, list_filled_columns(&header, &record))]);
+        let filled_columns = (0..record.len()).filter(|&index| !record[index].is_empty()).collect();
+        let columns = (filled_columns, list_label_columns(&header, &record));
+        rows.extend([build_row(record.deserialize(Some(&header))?, columns)]);
     }
     Ok((Some(header), rows))
 }
@@ -211,9 +223,9 @@ fn covers_export((new_header, new_entries): &Export, (old_header, old_entries): 
     };
     let is_same = |(old, new): (&Option<String>, &Option<String>)| old.is_none() || new.is_none() || old == new;
     let has_entry = |(position, old): (_, &ExportRow)| {
-        new_entries.get(position).is_some_and(|new: &ExportRow| {
-            old.fields.iter().zip(&new.fields).all(is_same) && old.filled_columns.is_subset(&new.filled_columns)
-        })
+        new_entries
+            .get(position)
+            .is_some_and(|new: &ExportRow| old.fields.iter().zip(&new.fields).all(is_same) && new.has_cells_of(old))
     };
     has_columns && old_entries.iter().all(has_entry)
 }
@@ -252,6 +264,19 @@ mod tests {
         let is_replaced = write_proof_file(file.path(), &new).is_ok();
         assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
         is_replaced
+    }
+
+    /// Bug 3203.
+    #[test]
+    fn export_covers_a_filled_name_cell_only_if_it_has_a_name_or_lacks_the_account() {
+        let key = derive_key(FOUNDER).get_public_key();
+        let [noted, nameless, forgotten] = [format!("note,{key}"), format!(",{key}"), ",".to_owned()].map(|cells| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(file.path(), format!("{CSV_EXPORT_PREFIX}account_key\n1,noon,sale,{cells}\n")).unwrap();
+            read_export(file.path()).unwrap()
+        });
+        assert!(!covers_export(&nameless, &noted));
+        assert!(covers_export(&noted, &nameless) && covers_export(&forgotten, &noted));
     }
 
     #[test]
