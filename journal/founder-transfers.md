@@ -18,9 +18,24 @@ It inferred both from the accounts' totals, and four patches each left a wrong a
 The list is outside the signed statement, where release 0.5.0 ignores it. It needs no signature: each record is proven, and the list is whole exactly if it sums to the founder's
 spent total, so it includes the refunds. A founder that strips it gets the estimate from the totals, unless another copy of that log has it.
 
+## Second design: net flows
+
+The first version withheld from each recipient its gross receipts, up to the founder's overpayment. That brought 2811 back as 3200. Each patch had taken *any* overpayment for spent takings,
+and none had defined the amount that members owe. [The advance](../docs/protocol/settlement.md#the-founders-advance) does, and the overpayment only limits it.
+
+| Option | Result |
+| --- | --- |
+| Subtract each recipient's refunds | Fixes the script of 3200. A member still bears a refund if it pays the value back, or if the founder paid it from a top-up or a new sale. |
+| Derive the advance from the fall of the takings | Members would bear disputed draws and charge-backs too. |
+| **List the members' transfers too, and follow the net flows** | Chosen. It also follows forwarded value, which was the rest of 2741. |
+
+`takings_model.rs` runs random top-ups, payments, sales, refunds and batches against a model that reads no statement, and takes the advance from the fall of the takings. The first version
+fails it with and without the list. Its seed 1712 found a fault in the new code: the advance against a batch of release 0.5 was ignored if the founder had nothing left. Both modes now pass 10,000 seeds.
+
 ## Cost
 
-An export of such a stall reads its log backwards until the transfers sum to that total. A founder that has spent nothing adds no read and no byte.
+An export of such a stall reads its log backwards until the founder's transfers sum to that total. If one is no refund, it reads the whole log, and lists up to 4,096 transfers of other accounts.
+A founder that has spent nothing adds no read and no byte.
 
 ## Evidence
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use huddle_ledger::{Clearing, FounderTransfer, GroupDebts, Ledger, Payment, Proof, Receipt, Statement, Tail, merkle};
+use huddle_ledger::{
+    Clearing, FounderTransfer, GroupDebts, Ledger, Payment, Proof, Receipt, Statement, Tail, TransferSelector, merkle,
+};
 use huddle_store::{Direction, Result as StoreResult, Store, StoreError, Table};
 use huddle_types::{
     AccountId, ArchivedAccount, EventId, EventRef, Genesis, Height, LogRecord, Position, RecordBody, Verifier,
@@ -64,25 +66,21 @@ impl<'a> StatementBuilder<'a> {
         Ok(missing_count as u64)
     }
 
-    /// Lists the founder's transfers, if settlement needs them and the store has each with its proof.
+    /// Lists the transfers that settlement needs, as far as the store has them with their proofs.
     fn list_founder_transfers(&self) -> StoreResult<Vec<FounderTransfer>> {
-        let (ledger, store) = (self.node.ledger, self.node.store);
-        let founder = ledger.get_account(AccountId(0)).filter(|_| FounderTransfer::is_needed(ledger.genesis()));
-        let (mut unlisted_total, log_length) =
-            (founder.map_or(0, |account| account.spent_total), ledger.log().length());
-        let (mut transfers, mut end) = (Vec::new(), log_length);
-        while unlisted_total > 0 {
+        let (store, log_length) = (self.node.store, self.node.ledger.log().length());
+        let (mut selector, mut end) = (TransferSelector::new(self.node.ledger), log_length);
+        while !selector.is_complete() {
             let records = store.read_held_records(0..end, Direction::Descending, PageQuery::MAX_LIMIT)?;
-            let Some(&(first_position, _)) = records.last() else { return Ok(Vec::new()) };
+            let Some(&(first_position, _)) = records.last() else { break };
             end = first_position;
-            for (position, record) in records {
-                let Some(amount) = FounderTransfer::find_amount(&record) else { continue };
-                let Some(proof) = store.build_inclusion_proof(position, log_length)? else { return Ok(Vec::new()) };
-                unlisted_total = unlisted_total.saturating_sub(amount);
-                transfers.push(FounderTransfer { position, record, proof });
-            }
+            records.into_iter().for_each(|(position, record)| selector.add_record(position, record));
         }
-        transfers.reverse();
+        let mut transfers = Vec::new();
+        for (position, record) in selector.into_records() {
+            let proof = store.build_inclusion_proof(position, log_length)?;
+            transfers.extend(proof.map(|proof| FounderTransfer { position, record, proof }));
+        }
         Ok(transfers)
     }
 

@@ -60,7 +60,7 @@ pub use conflict::{Contradiction, HistoryConflict};
 pub use debts::{CopyState, CountedExpense, Debts, GroupDebts, NetPosition};
 pub use draw_index::DrawIndex;
 pub use expenses::{build_expense, check_carried_size};
-pub use founder_transfers::{FounderPayment, FounderTransfer};
+pub use founder_transfers::{FounderTransfer, ListedTransfer, TransferSelector};
 pub use identity::Identity;
 pub use known_stalls::{Attestation, KnownStalls};
 pub use ledger::Ledger;

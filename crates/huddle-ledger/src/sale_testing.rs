@@ -112,8 +112,7 @@ impl TestGroup {
         self.certify_checkpoint();
         let mut statement = self.export_statement().with_sales_index(self.ledger.sales());
         statement.add_sale_requests(&self.log[(positions.start_bound().cloned(), positions.end_bound().cloned())]);
-        let has_transfers = crate::FounderTransfer::is_needed(self.ledger.genesis());
-        statement.with_founder_transfers(if has_transfers { self.list_founder_transfers() } else { Vec::new() })
+        statement.with_founder_transfers(self.list_founder_transfers())
     }
 
     /// Returns the receipt in which every voter gives `request` this `result`, whatever the ledger says.

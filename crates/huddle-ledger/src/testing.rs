@@ -295,14 +295,24 @@ impl TestGroup {
         merkle::build_proof_from_leaves(position, &leaves)
     }
 
-    /// Lists the founder's transfers with their proofs in the whole log.
+    /// Lists the transfers that a device would export, with their proofs in the whole log.
     pub fn list_founder_transfers(&self) -> Vec<crate::FounderTransfer> {
-        let records = (0..).zip(&self.log).filter(|(_, record)| crate::FounderTransfer::find_amount(record).is_some());
-        let build_transfer = |(position, record): (u64, &LogRecord)| {
+        let (mut selector, mut records) = (crate::TransferSelector::new(&self.ledger), self.log.iter().enumerate());
+        while let Some((index, record)) = records.next_back().filter(|_| !selector.is_complete()) {
+            selector.add_record(index as u64, record.clone());
+        }
+        self.prove_transfers(selector.into_records())
+    }
+
+    pub(crate) fn prove_transfers(
+        &self,
+        records: impl IntoIterator<Item = (u64, LogRecord)>,
+    ) -> Vec<crate::FounderTransfer> {
+        let build_transfer = |(position, record)| {
             let proof = self.build_proof(position, self.log.len() as u64).unwrap();
-            crate::FounderTransfer { position, record: record.clone(), proof }
+            crate::FounderTransfer { position, record, proof }
         };
-        records.map(build_transfer).collect()
+        records.into_iter().map(build_transfer).collect()
     }
 
     /// Returns the receipt for `position`, which the latest certificate must cover.

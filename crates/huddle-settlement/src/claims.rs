@@ -23,13 +23,7 @@ impl Settlement {
         });
         groups.filter_map(|group| {
             let founder = group.find_account(AccountId(0))?;
-            // What the founder has paid to others comes out of its own top-ups first.
-            let others = group.accounts.iter().filter(|account| account.key != founder.key);
-            let spent = match &group.founder_payments {
-                Some(payments) => payments.iter().map(|payment| i128::from(payment.amount)).sum(),
-                None => others.map(|account| account.received).sum::<i128>().min(founder.spent.into()),
-            };
-            let unspent_deposits = (founder.deposited - spent).max(0);
+            let unspent_deposits = founder.deposited - group.compute_spent_deposits();
             Some((group, founder.key, (i128::from(founder.owed_by_issuer) - unspent_deposits).max(0)))
         })
     }

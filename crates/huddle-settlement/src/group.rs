@@ -2,16 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use huddle_ledger::{Clearing, FounderPayment, GroupDebts, Payment, VerifiedStatement};
+use huddle_ledger::{Clearing, GroupDebts, Payment, VerifiedStatement};
 use huddle_types::{
     Account, AccountId, Amount, Balance, Currency, GroupId, LogRecord, Memo, Name, Party, Position, PublicKey,
     RecordBody, TimestampMs,
 };
 use serde::Serialize;
 
-use crate::Terms;
 use crate::disputes::Findings;
 use crate::withholding::GroupPayouts;
+use crate::{StallHistory, Terms};
 
 /// One group at its latest statement.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -33,9 +33,9 @@ pub struct GroupSettlement {
     /// See [`huddle_types::Genesis::restricts_ticket_value`].
     #[serde(skip)]
     pub restricts_ticket_value: bool,
-    /// All that account 0 has paid to others, if a file proves it.
+    /// It is empty, except in a stall without a vendor identity.
     #[serde(skip)]
-    pub founder_payments: Option<Vec<FounderPayment>>,
+    pub history: StallHistory,
     /// The time of the statement's last block.
     pub certified_at_ms: TimestampMs,
     /// The sum of the deposits.
@@ -136,6 +136,14 @@ impl GroupSettlement {
         [payment.payer, payment.payee].map(|id| &self.accounts[self.accounts.partition_point(|each| each.account < id)])
     }
 
+    /// Returns the part of its own top-ups that account 0 has spent. Its payments to others use those first.
+    pub(crate) fn compute_spent_deposits(&self) -> i128 {
+        let Some(founder) = self.find_account(AccountId(0)) else { return 0 };
+        let others = self.accounts.iter().filter(|account| account.key != founder.key);
+        let estimate_spending = || others.map(|account| account.received).sum::<i128>().min(founder.spent.into());
+        self.history.get_founder_spending().unwrap_or_else(estimate_spending).min(founder.deposited)
+    }
+
     /// Reports `amount` as charged back. The takings and `drawn` lack it already.
     pub(crate) fn add_sale_charge_back(&mut self, amount: Amount) {
         self.charged_back += i128::from(amount);
@@ -148,7 +156,7 @@ impl GroupSettlement {
     /// Settles `statement`, except for the disputed value.
     pub(crate) fn compute_payouts(
         statement: &VerifiedStatement,
-        founder_payments: Option<Vec<FounderPayment>>,
+        history: StallHistory,
         findings: &Findings,
         terms: &Terms,
     ) -> GroupPayouts {
@@ -202,7 +210,7 @@ impl GroupSettlement {
             is_closed: statement.is_closed(),
             log_length: statement.log().length(),
             restricts_ticket_value: genesis.restricts_ticket_value(),
-            founder_payments,
+            history,
             certified_at_ms: statement.get_time_ms(),
             deposited,
             drawn,

@@ -20,6 +20,7 @@ mod remainder;
 mod replacements;
 mod selection;
 mod spent_takings;
+mod stall_history;
 mod top_ups;
 mod vendors;
 mod withholding;
@@ -49,6 +50,8 @@ pub use payouts::{
 };
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
 pub use selection::{WithheldGroup, WithholdingReason};
+pub use spent_takings::TransferTotals;
+pub use stall_history::StallHistory;
 pub use top_ups::ReservedTopUp;
 pub use vendors::Vendor;
 
@@ -178,7 +181,7 @@ fn settle_groups(
     coverage.report_stalls(&copies_by_group, &mut settlement);
     coverage.report_vendors(&copies_by_group, &mut settlement);
     settlement.are_leftovers_final = coverage.excludes_unknown_stalls();
-    let (mut selected, mut sale_charge_backs, mut founder_payments) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let (mut selected, mut sale_charge_backs, mut histories) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
     let mut top_ups = top_ups::TopUpBook::new(terms);
     for (group, copies) in copies_by_group {
         let mut evidence = GroupEvidence::from_copies(&copies);
@@ -186,7 +189,7 @@ fn settle_groups(
         let attested_keys = attestations.flat_map(|each| &each.blocked_tickets).copied().collect();
         let mut selection = Selection::new(copies, terms, &|head| coverage.is_final(head));
         selection.statement.discard_sales();
-        founder_payments.extend(selection.founder_payments.take().map(|payments| (group, payments)));
+        histories.insert(group, std::mem::take(&mut selection.history));
         let name = selection.statement.genesis().name.clone();
         books.add_sale_draws(&selection.statement);
         sale_charge_backs.insert(group, selection.unpaid_sales.charged_back);
@@ -232,8 +235,12 @@ fn settle_groups(
     selected.sort_by_key(|statement| statement.genesis().created_ms);
     let mut payouts_by_claimant: BTreeMap<Claimant, Vec<_>> = BTreeMap::new();
     for statement in &selected {
-        let payouts =
-            GroupSettlement::compute_payouts(statement, founder_payments.remove(statement.group()), &findings, terms);
+        let payouts = GroupSettlement::compute_payouts(
+            statement,
+            histories.remove(statement.group()).unwrap_or_default(),
+            &findings,
+            terms,
+        );
         payouts_by_claimant.entry(get_claimant(statement.group())).or_default().push(payouts);
     }
     for (claimant, mut payouts) in payouts_by_claimant {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::claims::{list_claims, offset_overpayments};
 use crate::continuity::{check_evidence, is_evidence_recorded, record_evidence};
 use crate::spent_takings::{list_transfer_totals, offset_spent_takings};
-use crate::{Settlement, Terms};
+use crate::{Settlement, Terms, TransferTotals};
 
 const PARTS_PER_MILLION: u32 = 1_000_000;
 
@@ -137,9 +137,9 @@ pub struct PayoutBatch {
     /// The stalls that a receipt contradicted.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub contradicted_groups: BTreeSet<GroupId>,
-    /// For each open registered stall, what its founder had spent and what each other key had received.
+    /// One for each open registered stall.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub transfer_totals: BTreeMap<GroupId, BTreeMap<PublicKey, i128>>,
+    pub transfer_totals: BTreeMap<GroupId, TransferTotals>,
 }
 
 impl PayoutBatch {
@@ -278,16 +278,16 @@ impl PayoutJournal {
         let mut claims =
             BTreeMap::from_iter(self.paid_totals.iter().map(|(payee, (name, _))| (payee.clone(), (name.clone(), 0))));
         claims.extend(list_claims(settlement, terms, last));
+        let get_rate = |payee: &Payee| *own_rates.get(&payee.get_row_key()).unwrap_or(&commission_rate);
         let mut lines = Vec::new();
         for (payee, (name, owed)) in claims {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
-            let rate = own_rates.get(&payee.get_row_key()).unwrap_or(&commission_rate);
-            let commission = if is_takings { rate.compute_commission(owed) } else { 0 };
+            let commission = if is_takings { get_rate(&payee).compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
             lines.push(PayoutLine { payee, name, owed, commission, paid_before });
         }
         offset_overpayments(&mut lines, terms);
-        offset_spent_takings(&mut lines, &self.batches, settlement, terms);
+        offset_spent_takings(&mut lines, &self.batches, settlement, terms, get_rate);
         lines.retain(|line| {
             (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });

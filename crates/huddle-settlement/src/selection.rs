@@ -94,8 +94,8 @@ pub(crate) struct Selection {
     pub unpaid_sales: UnpaidSales,
     /// See [`SaleBook::list_applied_ids`].
     pub applied_sales: Vec<SaleId>,
-    /// See [`VerifiedStatement::list_founder_payments`]. It is `None` if the group has several histories.
-    pub founder_payments: Option<Vec<huddle_ledger::FounderPayment>>,
+    /// It has no transfers if the group has several histories.
+    pub history: crate::StallHistory,
 }
 
 /// Removes the last of the nonempty `copies` that passes the audit with the others' archived accounts, and any after it.
@@ -160,17 +160,17 @@ impl Selection {
         let Some(conflict) = HistoryConflict::find(&latest, &copies).map(Box::new) else {
             let missing_credentials = report_missing_accounts(std::slice::from_ref(&latest), &mut reasons);
             let stale_since_ms = find_stale_time(std::slice::from_ref(&latest), is_final);
-            let mut same_logs = std::iter::once(&latest).chain(&copies).filter(|copy| copy.log() == latest.log());
-            let founder_payments = same_logs.find_map(VerifiedStatement::list_founder_payments);
+            let same_logs = std::iter::once(&latest).chain(&copies).filter(|copy| copy.log() == latest.log());
+            let transfers = same_logs.flat_map(VerifiedStatement::iter_listed_transfers).collect();
             let statement = latest.add_earlier_accounts(&copies);
             return Self {
+                history: crate::StallHistory::new(&statement, transfers),
                 statement,
                 reasons,
                 missing_credentials,
                 stale_since_ms,
                 unpaid_sales,
                 applied_sales,
-                founder_payments,
             };
         };
         copies.push(latest.clone());
@@ -191,13 +191,13 @@ impl Selection {
         reasons.push(reason);
         let missing_credentials = report_missing_accounts(&heads, &mut reasons);
         Self {
+            history: crate::StallHistory::new(&statement, Default::default()),
             statement,
             reasons,
             missing_credentials,
             stale_since_ms: find_stale_time(&heads, is_final),
             unpaid_sales,
             applied_sales,
-            founder_payments: None,
         }
     }
 

@@ -1,79 +1,111 @@
 //! Keeps the takings that a founder spends after a batch from being paid to their recipient too.
 //!
-//! A founder without a vendor identity can spend what top-ups paid. **A member bears only what it has provably received from the
-//! founder since that batch:** by the transfers that a statement lists, or by the growth of its total that no other member's
-//! payment explains. Any rest is the founder's overpayment.
+//! A founder without a vendor identity can spend what top-ups paid. Its *advance* is what it has paid to members since the last
+//! batch that paid the stall, less all that has come in since: payments, sales, and its own unspent top-ups.
+//!
+//! **Invariant: members together bear the advance and nothing else, and each bears only net value that has reached it from the
+//! founder since that batch.** A refund of a sale that the batch paid is no part of the advance, so it stays the founder's
+//! overpayment. Files without the list of transfers give lower bounds for both amounts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use huddle_types::{GroupId, PublicKey};
+use huddle_types::{AccountId, GroupId, PublicKey};
+use serde::{Deserialize, Serialize};
 
-use crate::{GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
+use crate::stall_history::{FOUNDER, NetFlows};
+use crate::{CommissionRate, GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
 
-/// Returns what `founder` has spent, and what each other account has received, by key.
-fn sum_transfers(group: &GroupSettlement, founder: PublicKey) -> BTreeMap<PublicKey, i128> {
-    let accounts = group.accounts.iter().filter(|account| account.key == founder || account.received > 0);
-    accounts.map(|each| (each.key, if each.key == founder { each.spent.into() } else { each.received })).collect()
+/// The state of an open stall at a batch, from which later batches measure the founder's spending.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransferTotals {
+    /// The part of its own top-ups that the founder had spent.
+    pub spent_deposits: i128,
+    /// What each member had received less what it had paid, without the refunds of its payments. Zeros are omitted.
+    pub members: Option<BTreeMap<PublicKey, i128>>,
 }
 
 /// Returns the value of [`PayoutBatch::transfer_totals`].
-pub(crate) fn list_transfer_totals(
-    settlement: &Settlement,
-    terms: &Terms,
-) -> BTreeMap<GroupId, BTreeMap<PublicKey, i128>> {
+pub(crate) fn list_transfer_totals(settlement: &Settlement, terms: &Terms) -> BTreeMap<GroupId, TransferTotals> {
     let open_groups = settlement.iter_registered_takings(terms).filter(|(group, ..)| !group.is_closed);
-    open_groups.map(|(group, founder, _)| (group.group, sum_transfers(group, founder))).collect()
+    let build_totals = |group: &GroupSettlement| TransferTotals {
+        spent_deposits: group.compute_spent_deposits(),
+        members: group.history.list_member_totals(),
+    };
+    open_groups.map(|(group, ..)| (group.group, build_totals(group))).collect()
 }
 
-/// Returns what the listed transfers of the founder of `group` have paid to each key since `batch`.
-fn sum_listed_payments(group: &GroupSettlement, batch: &PayoutBatch) -> BTreeMap<PublicKey, i128> {
-    let (start, mut totals) = (batch.log_lengths.get(&group.group).unwrap_or(&u64::MAX), BTreeMap::new());
-    for payment in group.founder_payments.iter().flatten().filter(|payment| payment.position >= *start) {
-        if let Some(payee) = group.find_account(payment.payee) {
-            *totals.entry(payee.key).or_default() += i128::from(payment.amount);
+/// Returns the advance of the founder of `group` since `batch`, and the flows of that period.
+fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch) -> Option<(i128, NetFlows)> {
+    let (start, totals) = (*batch.log_lengths.get(&group.group)?, batch.transfer_totals.get(&group.group));
+    let flows = group.history.compute_flows(start, totals.and_then(|totals| totals.members.as_ref()));
+    let own_funds = group.find_account(FOUNDER)?.deposited - totals.map_or(0, |totals| totals.spent_deposits);
+    Some((flows.founder_outflow - group.history.sum_sales_since(start) - own_funds, flows))
+}
+
+/// Finds the account nearest to the founder that `can_bear` anything. Returns it, and the edges to it as payer and index.
+fn find_path(flows: &NetFlows, can_bear: impl Fn(AccountId) -> bool) -> Option<(AccountId, Vec<(AccountId, usize)>)> {
+    let (mut queue, mut edges_by_payee) = (VecDeque::from([FOUNDER]), BTreeMap::new());
+    while let Some(payer) = queue.pop_front() {
+        for (index, &(payee, amount)) in flows.by_payer.get(&payer).into_iter().flatten().enumerate() {
+            if amount == 0 || payee == FOUNDER || edges_by_payee.contains_key(&payee) {
+                continue;
+            }
+            edges_by_payee.insert(payee, (payer, index));
+            if can_bear(payee) {
+                let path = std::iter::successors(Some((payer, index)), |(payer, _)| edges_by_payee.get(payer).copied());
+                return Some((payee, path.collect()));
+            }
+            queue.push_back(payee);
         }
     }
-    totals
+    None
 }
 
-/// Returns the least that each key holds of what `founder` has spent since `batch`, also if another member has forwarded it.
-fn compute_implied_payments(
-    group: &GroupSettlement,
-    founder: PublicKey,
-    batch: &PayoutBatch,
-) -> BTreeMap<PublicKey, i128> {
-    let Some(earlier) = batch.transfer_totals.get(&group.group) else { return BTreeMap::new() };
-    let mut increases = sum_transfers(group, founder);
-    increases.iter_mut().for_each(|(key, total)| *total = (*total - earlier.get(key).unwrap_or(&0)).max(0));
-    let spent = increases.remove(&founder).unwrap_or(0);
-    let paid_by_others = (increases.values().sum::<i128>() - spent).max(0);
-    increases.into_iter().map(|(key, received)| (key, (received - paid_by_others).max(0))).collect()
-}
-
-/// Counts each founder's overpayment as paid to the members that got it. `lines` are sorted by payee, and follow `batches`.
+/// Counts each founder's advance as paid to the members that got it. `lines` are sorted by payee, and follow `batches`.
 pub(crate) fn offset_spent_takings(
     lines: &mut [PayoutLine],
     batches: &[PayoutBatch],
     settlement: &Settlement,
     terms: &Terms,
+    get_rate: impl Fn(&Payee) -> CommissionRate,
 ) {
     for (group, founder, _) in settlement.iter_registered_takings(terms) {
+        let build_payee = |kind, key, id| Payee { kind, key, currency: group.currency.clone(), group: id };
         let find_line = |lines: &[PayoutLine], kind, key, id| {
-            let payee = Payee { kind, key, currency: group.currency.clone(), group: id };
+            let payee = build_payee(kind, key, id);
             lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
         };
-        let find_takings = |lines: &[PayoutLine]| find_line(lines, PayeeKind::Stall, founder, Some(group.group));
-        let has_paid = |batch: &&PayoutBatch| {
-            find_takings(&batch.lines).is_some_and(|index| batch.lines[index].compute_payment() > 0)
+        let find_member = |lines: &[PayoutLine], id| {
+            let index = find_line(lines, PayeeKind::Member, group.find_account(id)?.key, None);
+            index.filter(|&index| lines[index].compute_payment() > 0)
         };
-        let (Some(batch), Some(source)) = (batches.iter().rfind(has_paid), find_takings(lines)) else { continue };
-        let listed = sum_listed_payments(group, batch);
-        let mut implied = compute_implied_payments(group, founder, batch);
-        implied.iter_mut().for_each(|(key, amount)| *amount = (*amount - listed.get(key).unwrap_or(&0)).max(0));
-        for (key, received) in listed.into_iter().chain(implied) {
-            let Some(target) = find_line(lines, PayeeKind::Member, key, None) else { continue };
-            let max_amount = lines[source].compute_overpayment().min(lines[target].compute_payment());
-            let amount = received.min(max_amount);
+        // Release 0.5 paid the takings in a line without a group.
+        let find_takings =
+            |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
+        let last_payment = batches.iter().rev().find_map(|batch| {
+            let mut paid_lines = find_takings(&batch.lines).into_iter().flatten().map(|index| &batch.lines[index]);
+            Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?.owed))
+        });
+        let (Some((batch, paid_takings)), sources) = (last_payment, find_takings(lines)) else { continue };
+        let Some((advance, mut flows)) = compute_advance(group, batch) else { continue };
+        // The founder was not paid the commission on the advance.
+        let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
+        let deduct_commission = |takings| takings - rate.compute_commission(takings);
+        let mut remainder = deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0));
+        // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
+        while remainder > 0
+            && let Some(source) = sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
+            && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
+            && let Some(target) = find_member(lines, member)
+        {
+            let capacities = path.iter().map(|(payer, index)| flows.by_payer[payer][*index].1);
+            let limits = [lines[source].compute_overpayment(), lines[target].compute_payment()];
+            let amount = capacities.chain(limits).fold(remainder, i128::min);
+            for (payer, index) in path {
+                flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
+            }
+            remainder -= amount;
             lines[source].paid_before -= amount;
             lines[target].paid_before += amount;
         }

@@ -1,0 +1,153 @@
+//! What the files show of the payments in a stall without a vendor identity, whose founder can spend the takings.
+
+use std::collections::BTreeMap;
+
+use huddle_ledger::{FounderTransfer, ListedTransfer, VerifiedStatement, get_refunded_total};
+use huddle_types::{Account, AccountId, Position, PublicKey};
+
+pub(crate) const FOUNDER: AccountId = AccountId(0);
+
+/// The transfers, totals and sales of one log.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct StallHistory {
+    transfers: BTreeMap<Position, ListedTransfer>,
+    has_all_transfers: bool,
+    founder_spending: Option<i128>,
+    /// Every account but the founder's. It is `None` if one is missing, or has forgotten a refund.
+    members: Option<Vec<MemberTotals>>,
+    /// The position of each applied sale request, and its amount less its refunds.
+    sales: Vec<(Position, i128)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct MemberTotals {
+    id: AccountId,
+    key: PublicKey,
+    net_transfers: i128,
+    /// The refunded total of each of its payments.
+    refunds: Vec<(Position, i128)>,
+}
+
+impl MemberTotals {
+    fn new(account: &Account) -> Option<Self> {
+        get_refunded_total(account, 0).ok()?;
+        let refunds = account.refunds.iter().map(|(&position, &amount)| (position, amount.into())).collect();
+        Some(Self { id: account.id, key: account.key, net_transfers: account.get_net_transfers(), refunds })
+    }
+
+    /// Returns `net_transfers` without the refunds of the payments before `start`.
+    fn compute_net_total(&self, start: Position) -> i128 {
+        let refunds = self.refunds.iter().filter(|&&(position, _)| position < start);
+        self.net_transfers - refunds.map(|&(_, amount)| amount).sum::<i128>()
+    }
+}
+
+/// The net value that has moved between accounts in one part of the log, without the takings' refunds of earlier sales.
+#[derive(Debug, Default)]
+pub(crate) struct NetFlows {
+    /// What has left the founder's account for the members', less what has come from them.
+    pub founder_outflow: i128,
+    /// By payer, each payee with a positive net amount. The latest payee is first.
+    pub by_payer: BTreeMap<AccountId, Vec<(AccountId, i128)>>,
+}
+
+impl StallHistory {
+    /// `statement` must not have the accounts of [`huddle_ledger::SaleBook`] yet. `transfers` are from its log.
+    pub(crate) fn new(statement: &VerifiedStatement, transfers: BTreeMap<Position, ListedTransfer>) -> Self {
+        if !FounderTransfer::is_needed(statement.genesis()) {
+            return Self::default();
+        }
+        let (mut signed_totals, mut refunded_totals) = (BTreeMap::new(), BTreeMap::new());
+        for transfer in transfers.values() {
+            *signed_totals.entry(transfer.signer).or_insert(0) += i128::from(transfer.amount);
+            if let Some(position) = transfer.refunded_position {
+                *refunded_totals.entry(position).or_insert(0) += i128::from(transfer.amount);
+            }
+        }
+        let is_listed =
+            |account: &&Account| signed_totals.get(&account.id).unwrap_or(&0) == &i128::from(account.spent_total);
+        let accounts = statement.list_accounts();
+        let sum_spending = |founder: &&Account| {
+            let payments =
+                transfers.iter().filter(|(_, each)| each.signer == FOUNDER && each.refunded_position.is_none());
+            let deduct_refunds = |(position, payment): (&Position, &ListedTransfer)| {
+                // The list may omit the refunds that others signed, and the account keeps only the latest.
+                let recorded = founder.refunds.get(position).map(|&amount| i128::from(amount));
+                i128::from(payment.amount) - recorded.or(refunded_totals.get(position).copied()).unwrap_or(0)
+            };
+            payments.map(deduct_refunds).sum()
+        };
+        let members = accounts.iter().filter(|account| account.id != FOUNDER).map(|account| MemberTotals::new(account));
+        let index = statement.sales();
+        let sales = index.iter_applied_sales().map(|sale| {
+            let amount: i128 = sale.draws.iter().map(|draw| i128::from(draw.amount)).sum();
+            (sale.position, amount - i128::from(index.get_refunded_total(sale.position)))
+        });
+        Self {
+            has_all_transfers: accounts.iter().all(is_listed),
+            founder_spending: accounts.iter().find(|each| each.id == FOUNDER && is_listed(each)).map(sum_spending),
+            members: members.collect::<Option<_>>().filter(|_| statement.get_missing_account_count() == 0),
+            sales: sales.collect(),
+            transfers,
+        }
+    }
+
+    /// Returns the founder's payments less their refunds, if the files list them all.
+    pub(crate) fn get_founder_spending(&self) -> Option<i128> {
+        self.founder_spending
+    }
+
+    /// Returns the sum of the sale requests from `start` on, less their refunds.
+    pub(crate) fn sum_sales_since(&self, start: Position) -> i128 {
+        self.sales.iter().filter(|&&(position, _)| position >= start).map(|&(_, amount)| amount).sum()
+    }
+
+    /// Returns the totals that a later [`Self::compute_flows`] needs, if its `start` is the end of this log.
+    pub(crate) fn list_member_totals(&self) -> Option<BTreeMap<PublicKey, i128>> {
+        let totals = self.members.as_ref()?.iter().map(|each| (each.key, each.compute_net_total(Position::MAX)));
+        Some(totals.filter(|&(_, total)| total != 0).collect())
+    }
+
+    /// Returns the flows from `start` on. Without all transfers they are lower bounds from `start_totals`, or empty.
+    pub(crate) fn compute_flows(&self, start: Position, start_totals: Option<&BTreeMap<PublicKey, i128>>) -> NetFlows {
+        match (&self.members, start_totals) {
+            _ if self.has_all_transfers => self.sum_transfers(start),
+            (Some(members), Some(start_totals)) => estimate_flows(members, start, start_totals),
+            _ => NetFlows::default(),
+        }
+    }
+
+    fn sum_transfers(&self, start: Position) -> NetFlows {
+        // The gross amount and the last position, by payer and payee.
+        let mut totals: BTreeMap<(AccountId, AccountId), (i128, Position)> = BTreeMap::new();
+        for (&position, transfer) in self.transfers.range(start..) {
+            // A host signs refunds that the takings bear.
+            let original = transfer.refunded_position.and_then(|position| self.transfers.get(&position));
+            let payer = original.map_or(transfer.signer, |original| original.payee);
+            if payer != FOUNDER || transfer.refunded_position.is_none_or(|position| position >= start) {
+                let total = totals.entry((payer, transfer.payee)).or_default();
+                *total = (total.0 + i128::from(transfer.amount), position);
+            }
+        }
+        let mut pairs = Vec::from_iter(&totals);
+        pairs.sort_by_key(|&(_, &(_, position))| std::cmp::Reverse(position));
+        let mut flows = NetFlows::default();
+        for (&(payer, payee), &(amount, _)) in pairs {
+            flows.founder_outflow += amount * (i128::from(payer == FOUNDER) - i128::from(payee == FOUNDER));
+            let net_amount = amount - totals.get(&(payee, payer)).map_or(0, |&(returned, _)| returned);
+            if net_amount > 0 {
+                flows.by_payer.entry(payer).or_default().push((payee, net_amount));
+            }
+        }
+        flows
+    }
+}
+
+/// Attributes to the founder the part of each member's gain that the other members' losses cannot explain.
+fn estimate_flows(members: &[MemberTotals], start: Position, start_totals: &BTreeMap<PublicKey, i128>) -> NetFlows {
+    let compute_gain = |each: &MemberTotals| each.compute_net_total(start) - start_totals.get(&each.key).unwrap_or(&0);
+    let loss_total: i128 = members.iter().map(|each| (-compute_gain(each)).max(0)).sum();
+    let payees =
+        members.iter().map(|each| (each.id, compute_gain(each) - loss_total)).filter(|&(_, amount)| amount > 0);
+    NetFlows { founder_outflow: members.iter().map(compute_gain).sum(), by_payer: [(FOUNDER, payees.collect())].into() }
+}

@@ -1,0 +1,371 @@
+//! Compares the batches of a registered stall with a model that follows each operation, and reads no statement.
+//!
+//! The model's rules of ownership:
+//! - The founder's payments, less their refunds, use its top-ups first. The rest of its balance is the takings.
+//! - The *advance* is the fall of the takings since the last paying batch, apart from the refunds of that batch's sales.
+//! - Members together bear exactly the advance, and each bears only value that has reached it from the founder.
+
+use std::collections::BTreeMap;
+
+use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key, issue_operator_ticket};
+use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
+use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, Terms, settle};
+use huddle_types::{AccountId, Amount, DirectVerifier, Operation, Position, SaleRefund, TopUp};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+/// The founder, a host, and two other members.
+const ACCOUNT_COUNT: usize = 4;
+const HOST: usize = 1;
+const TICKET_VALUE: Amount = 1_000_000;
+
+#[derive(Debug, Clone, Copy)]
+enum Step {
+    TopUp {
+        payee: usize,
+        amount: Amount,
+    },
+    Pay {
+        payer: usize,
+        payee: usize,
+        amount: Amount,
+    },
+    Sell {
+        amount: Amount,
+    },
+    /// A purchase with a ticket through the account of the last member.
+    Draw {
+        amount: Amount,
+    },
+    /// `index` counts the applied payments and sales.
+    Refund {
+        index: usize,
+        amount: Amount,
+        is_by_host: bool,
+    },
+    Batch,
+}
+
+struct Payment {
+    position: Position,
+    /// `None` for a sale request.
+    payer: Option<usize>,
+    payee: usize,
+    is_from_ticket: bool,
+    unrefunded: Amount,
+    /// Whether it precedes the last paying batch.
+    is_settled: bool,
+}
+
+#[derive(Default)]
+struct Model {
+    rate_percent: i128,
+    balances: [i128; ACCOUNT_COUNT],
+    founder_top_ups: i128,
+    payments: Vec<Payment>,
+    /// The takings at the last paying batch. The next two fields count from there.
+    paid_takings: i128,
+    refunded_paid_takings: i128,
+    /// By payer and payee.
+    flows: [[i128; ACCOUNT_COUNT]; ACCOUNT_COUNT],
+}
+
+impl Model {
+    fn deduct_commission(&self, takings: i128) -> i128 {
+        takings - takings * self.rate_percent / 100
+    }
+
+    fn compute_takings(&self) -> i128 {
+        let payments = self.payments.iter().filter(|payment| payment.payer == Some(0));
+        let spent: i128 = payments.map(|payment| i128::from(payment.unrefunded)).sum();
+        self.balances[0] - (self.founder_top_ups - spent).max(0)
+    }
+
+    fn add_payment(&mut self, payment: Payment) {
+        let amount = i128::from(payment.unrefunded);
+        self.balances[payment.payee] += amount;
+        if let Some(payer) = payment.payer {
+            self.balances[payer] -= if payment.is_from_ticket { 0 } else { amount };
+            self.flows[payer][payment.payee] += amount;
+        }
+        self.payments.push(payment);
+    }
+
+    fn add_refund(&mut self, index: usize, amount: Amount) {
+        let payment = &mut self.payments[index];
+        payment.unrefunded -= amount;
+        let amount = i128::from(amount);
+        self.balances[payment.payee] -= amount;
+        if let Some(payer) = payment.payer.filter(|_| !payment.is_from_ticket) {
+            self.balances[payer] += amount;
+        }
+        if payment.is_settled && payment.payee == 0 {
+            self.refunded_paid_takings += amount;
+        } else if let Some(payer) = payment.payer {
+            self.flows[payment.payee][payer] += amount;
+        }
+    }
+
+    fn add_batch(&mut self) {
+        let takings = self.compute_takings();
+        if self.deduct_commission(takings) > self.deduct_commission(self.paid_takings) {
+            (self.paid_takings, self.refunded_paid_takings, self.flows) = (takings, 0, Default::default());
+            self.payments.iter_mut().for_each(|payment| payment.is_settled = true);
+        }
+    }
+
+    fn compute_net_flow(&self, payer: usize, payee: usize) -> i128 {
+        (self.flows[payer][payee] - self.flows[payee][payer]).max(0)
+    }
+}
+
+struct Scenario {
+    stall: TestGroup,
+    model: Model,
+    journal: PayoutJournal,
+    /// False for statements as release 0.5.0 writes them.
+    has_transfer_list: bool,
+    /// Whether to record the next batch as release 0.5.0 does.
+    is_old_batch: bool,
+    paid_totals: BTreeMap<huddle_types::PublicKey, i128>,
+    ticket_offset: Amount,
+}
+
+fn to_account(index: usize) -> AccountId {
+    AccountId(index as u32)
+}
+
+impl Scenario {
+    fn new(rate_percent: i128, has_transfer_list: bool) -> Self {
+        let mut genesis = create_stall_genesis(0, 0);
+        genesis.extension.vendor = None;
+        let mut stall = TestGroup::new(genesis);
+        (1..ACCOUNT_COUNT).for_each(|_| _ = stall.join_by_invite());
+        stall.submit_operation(FOUNDER, Operation::AppointHost(to_account(HOST))).unwrap();
+        let (model, journal) = (Model { rate_percent, ..Model::default() }, PayoutJournal::default());
+        Self {
+            stall,
+            model,
+            journal,
+            has_transfer_list,
+            is_old_batch: false,
+            paid_totals: BTreeMap::new(),
+            ticket_offset: 0,
+        }
+    }
+
+    fn get_paid_total(&self, index: usize) -> i128 {
+        self.paid_totals.get(&derive_key(to_account(index)).get_public_key()).copied().unwrap_or(0)
+    }
+
+    fn run_batch(&mut self, is_final: bool) {
+        let (issuer, group) = (Some(derive_operator_key().get_public_key()), *self.stall.ledger.group());
+        let terms = Terms { issuer, registered_groups: [group].into(), ..Terms::default() };
+        let mut statement = self.stall.export_sales_statement(..);
+        if !self.has_transfer_list {
+            statement = statement.with_founder_transfers(Vec::new());
+        }
+        let settlement = settle(vec![statement.verify(&DirectVerifier).unwrap()], &terms);
+        let commission_rate = self.model.rate_percent.to_string().parse().ok();
+        let options = PayoutOptions { is_final, commission_rate, ..PayoutOptions::default() };
+        let Some(mut batch) = self.journal.plan_batch(&settlement, &terms, &options).unwrap() else { return };
+        for line in batch.lines.iter().filter(|line| line.payee.kind != PayeeKind::Ticket) {
+            *self.paid_totals.entry(line.payee.key).or_default() += line.compute_payment();
+        }
+        if std::mem::take(&mut self.is_old_batch) {
+            (batch.lines[0].payee.group, batch.registered_groups, batch.transfer_totals) = Default::default();
+        }
+        self.journal.append_batch(batch).unwrap();
+        assert_eq!(self.journal.plan_batch(&settlement, &terms, &options), Ok(None));
+    }
+
+    fn submit_refund(&mut self, index: usize, amount: Amount, is_by_host: bool) -> bool {
+        let (&Payment { position, payer, payee, .. }, stall) = (&self.model.payments[index], &mut self.stall);
+        let refunder = to_account(if is_by_host && payee == 0 { HOST } else { payee });
+        let operation = if payer.is_none() {
+            Operation::SaleRefund(SaleRefund { position, amount, memo: Default::default() })
+        } else {
+            stall.certify_checkpoint();
+            let proof = stall.build_proof(position, stall.ledger.get_checkpointed_length());
+            let original = (position, &stall.log[position as usize], proof);
+            let result = stall.ledger.prepare_refund(refunder, original, Some(amount), Default::default(), []);
+            let Ok(operation) = result else { return false };
+            operation
+        };
+        stall.submit_operation(refunder, operation).is_ok()
+    }
+
+    /// Runs `step` in the ledger, and in the model unless the ledger rejects it.
+    fn run_step(&mut self, step: Step) {
+        let (position, start) = (self.stall.log.len() as u64, self.ticket_offset);
+        let build_sale = |position, payer, unrefunded| Payment {
+            position,
+            payer,
+            payee: 0,
+            is_from_ticket: true,
+            unrefunded,
+            is_settled: false,
+        };
+        match step {
+            Step::TopUp { payee, amount } => {
+                let (group, key) = (*self.stall.ledger.group(), derive_key(to_account(payee)).get_public_key());
+                let top_up = TopUp::issue(group, key, amount, position, &derive_operator_key());
+                self.stall.submit_operation(to_account(payee), Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+                self.model.balances[payee] += i128::from(amount);
+                self.model.founder_top_ups += if payee == 0 { amount.into() } else { 0 };
+            }
+            Step::Pay { payer, payee, amount } => {
+                let transfer = Operation::new_transfer(to_account(payee), amount);
+                if self.stall.submit_operation(to_account(payer), transfer).is_ok() {
+                    let payment = build_sale(position, Some(payer), amount);
+                    self.model.add_payment(Payment { payee, is_from_ticket: false, ..payment });
+                }
+            }
+            Step::Sell { amount } => {
+                let (position, _) = self.stall.sell(&TestSource::issue_ticket(0, TICKET_VALUE), start..start + amount);
+                self.ticket_offset += amount;
+                self.model.add_payment(build_sale(position, None, amount));
+            }
+            Step::Draw { amount } => {
+                let (payer, bearer) = (ACCOUNT_COUNT - 1, issue_operator_ticket(1, TICKET_VALUE));
+                self.stall.pay_from_ticket(to_account(payer), &bearer, start..start + amount, amount).unwrap();
+                self.ticket_offset += amount;
+                self.model.add_payment(build_sale(position, Some(payer), amount));
+            }
+            Step::Refund { index, amount, is_by_host } => {
+                let amount = amount.min(self.model.payments[index].unrefunded);
+                if amount > 0 && self.submit_refund(index, amount, is_by_host) {
+                    self.model.add_refund(index, amount);
+                }
+            }
+            Step::Batch => {
+                self.run_batch(false);
+                self.model.add_batch();
+            }
+        }
+    }
+
+    /// Pays the final batch, compares all payments with the model, and returns what each account has borne.
+    fn check_final_batch(&mut self, context: &str) -> [i128; ACCOUNT_COUNT] {
+        self.stall.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+        self.run_batch(true);
+        let model = &self.model;
+        let takings = model.compute_takings();
+        let entitlement = model.deduct_commission(takings) + model.balances[0] - takings;
+        let paid = model.deduct_commission(model.paid_takings);
+        let advance = (model.paid_takings - model.refunded_paid_takings - takings).max(0);
+        let expected_total =
+            (paid - model.deduct_commission(model.paid_takings - advance)).min((paid - entitlement).max(0));
+        let borne: [i128; ACCOUNT_COUNT] =
+            std::array::from_fn(
+                |index| if index == 0 { 0 } else { model.balances[index] - self.get_paid_total(index) },
+            );
+        let borne_total: i128 = borne.iter().sum();
+        if self.has_transfer_list {
+            assert_eq!(self.get_paid_total(0), paid.max(entitlement), "the founder's payments; {context}");
+            assert_eq!(borne_total, expected_total, "members bear {borne:?}; {context}");
+        } else if model.founder_top_ups == 0 {
+            assert_eq!(self.get_paid_total(0), paid.max(entitlement), "the founder's payments; {context}");
+            assert!(borne_total <= expected_total, "members bear {borne:?} of {expected_total}; {context}");
+        }
+        for payee in 1..ACCOUNT_COUNT {
+            // With the list, value passes only through a member that has nothing left to bear it.
+            let is_source = |&payer: &usize| payer == 0 || !self.has_transfer_list || self.get_paid_total(payer) == 0;
+            let limit = (0..ACCOUNT_COUNT).filter(is_source).map(|payer| model.compute_net_flow(payer, payee)).sum();
+            assert!((0..=limit).contains(&borne[payee]), "account {payee} bears {borne:?}, above {limit}; {context}");
+        }
+        borne
+    }
+}
+
+fn generate_step(rng: &mut StdRng, payment_count: usize) -> Step {
+    // Equal amounts let different logs have the same totals.
+    let amount = if rng.random_bool(0.7) { 400 * rng.random_range(1..3) } else { rng.random_range(1..1500) };
+    let [payer, payee] = [(); 2].map(|()| rng.random_range(1..ACCOUNT_COUNT));
+    match rng.random_range(0..40) {
+        0 => Step::TopUp { payee: 0, amount },
+        1..=3 => Step::TopUp { payee, amount },
+        4..=5 => Step::Sell { amount },
+        6 => Step::Draw { amount },
+        7..=10 => Step::Pay { payer, payee: 0, amount },
+        11..=20 => Step::Pay { payer: 0, payee, amount },
+        21..=28 => Step::Pay { payer, payee, amount },
+        29..=31 => Step::Batch,
+        _ => Step::Refund { index: rng.random_range(0..payment_count), amount, is_by_host: rng.random_bool(0.3) },
+    }
+}
+
+/// A batch pays 20.00 that account 1 has paid from a top-up of 40.00, and a ticket's 8.00. Those are payments 0 and 1.
+const FIRST_DAY: [Step; 4] = [
+    Step::TopUp { payee: 1, amount: 4000 },
+    Step::Pay { payer: 1, payee: 0, amount: 2000 },
+    Step::Sell { amount: 800 },
+    Step::Batch,
+];
+
+/// Checks 200 seeds, or `TAKINGS_SEED_COUNT`, and returns the share in which a member bears anything.
+fn check_random_scenarios(has_transfer_list: bool) -> f64 {
+    let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    let check_seed = |&seed: &u32| {
+        let mut rng = StdRng::seed_from_u64(seed.into());
+        let mut scenario = Scenario::new([0, 0, 10, 33][rng.random_range(0..4)], has_transfer_list);
+        scenario.is_old_batch = seed % 4 == 0;
+        let mut steps = FIRST_DAY.to_vec();
+        steps.iter().for_each(|&step| scenario.run_step(step));
+        for _ in 0..rng.random_range(1..30) {
+            steps.push(generate_step(&mut rng, scenario.model.payments.len()));
+            scenario.run_step(steps[steps.len() - 1]);
+        }
+        scenario.check_final_batch(&format!("seed {seed}: {steps:?}")) != [0; ACCOUNT_COUNT]
+    };
+    (0..seed_count).filter(check_seed).count() as f64 / f64::from(seed_count)
+}
+
+#[test]
+fn members_bear_exactly_the_paid_takings_that_they_hold() {
+    assert!(check_random_scenarios(true) > 0.3);
+}
+
+#[test]
+fn estimate_without_the_transfer_list_withholds_no_other_value() {
+    assert!(check_random_scenarios(false) > 0.2);
+}
+
+fn run_second_day(steps: &[Step], has_transfer_list: bool) -> [i128; ACCOUNT_COUNT] {
+    let mut scenario = Scenario::new(0, has_transfer_list);
+    FIRST_DAY.iter().chain(steps).for_each(|&step| scenario.run_step(step));
+    scenario.check_final_batch(&format!("{steps:?}"))
+}
+
+/// Bug 3200.
+#[test]
+fn member_does_not_bear_the_refund_of_a_paid_sale() {
+    let payment = Step::Pay { payer: 0, payee: 1, amount: 800 };
+    for steps in [
+        [payment, Step::Refund { index: 2, amount: 800, is_by_host: false }],
+        [payment, Step::Pay { payer: 1, payee: 0, amount: 800 }],
+        [Step::TopUp { payee: 0, amount: 800 }, payment],
+        [Step::Sell { amount: 800 }, payment],
+    ] {
+        let steps = [&steps[..], &[Step::Refund { index: 1, amount: 800, is_by_host: false }]].concat();
+        for has_transfer_list in [true, false] {
+            assert_eq!(run_second_day(&steps, has_transfer_list), [0; ACCOUNT_COUNT], "{steps:?}");
+        }
+    }
+}
+
+#[test]
+fn takings_that_release_0_5_has_paid_are_paid_once_although_the_founder_spends_all() {
+    let mut scenario = Scenario { is_old_batch: true, ..Scenario::new(0, true) };
+    let steps =
+        [Step::Refund { index: 1, amount: 800, is_by_host: false }, Step::Pay { payer: 0, payee: 2, amount: 2000 }];
+    FIRST_DAY.into_iter().chain(steps).for_each(|step| scenario.run_step(step));
+    assert_eq!(scenario.check_final_batch(""), [0, 0, 2000, 0]);
+}
+
+/// The rest of bug 2741.
+#[test]
+fn forwarded_takings_are_paid_once_although_other_members_pay_each_other() {
+    let steps = [(0, 2), (2, 3), (1, 2), (2, 1), (1, 3)].map(|(payer, payee)| Step::Pay { payer, payee, amount: 800 });
+    assert_eq!(run_second_day(&steps, true), [0, 0, 0, 800]);
+}
