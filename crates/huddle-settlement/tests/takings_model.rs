@@ -369,3 +369,19 @@ fn forwarded_takings_are_paid_once_although_other_members_pay_each_other() {
     let steps = [(0, 2), (2, 3), (1, 2), (2, 1), (1, 3)].map(|(payer, payee)| Step::Pay { payer, payee, amount: 800 });
     assert_eq!(run_second_day(&steps, true), [0, 0, 0, 800]);
 }
+
+/// Bug 3201.
+#[test]
+fn top_up_that_a_refund_returns_to_the_founder_bears_no_commission() {
+    let mut scenario = Scenario::new(10, true);
+    for step in [
+        Step::TopUp { payee: 0, amount: 5000 },
+        Step::Sell { amount: 1000 },
+        Step::Pay { payer: 0, payee: 2, amount: 3000 },
+        Step::Refund { index: 1, amount: 3000, is_by_host: false },
+    ] {
+        scenario.run_step(step);
+    }
+    scenario.check_final_batch("");
+    assert_eq!(scenario.get_paid_total(0), 5900);
+}

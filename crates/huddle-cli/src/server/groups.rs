@@ -75,7 +75,8 @@ async fn refresh_visit(group: &Group, deadline: Instant) -> ApiResult<()> {
     }
 }
 
-async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiResult<()> {
+/// `needs_balance` is whether the response includes what is left of the top-ups of a visit.
+async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery, needs_balance: bool) -> ApiResult<()> {
     let timeout = parse_timeout(WaitQuery { wait_ms: query.wait_ms.unwrap_or(0) })?;
     if !query.barrier {
         return Ok(());
@@ -90,7 +91,15 @@ async fn wait_for_requested_barrier(group: &Group, query: AccountsQuery) -> ApiR
         wait_for_engine_barrier(group, deadline).await?
     };
     // The account's entries lack the refunds of the purchases that the device has made without it.
-    if group.has_visit() && !group.is_voter() { refresh_visit(group, deadline).await } else { Ok(()) }
+    if !group.has_visit() {
+        return Ok(());
+    }
+    if !group.is_voter() || needs_balance && !group.is_visit_balance_confirmed()? {
+        return refresh_visit(group, deadline).await;
+    }
+    // A voter's store has all that the response needs, so one attempt to return refunded value to the tickets is enough.
+    _ = refresh_visit(group, Instant::now()).await;
+    Ok(())
 }
 
 async fn wait_for_engine_barrier(group: &Group, deadline: Instant) -> ApiResult<()> {
@@ -112,7 +121,7 @@ async fn get_balance(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<Balance>> {
-    wait_for_requested_barrier(&group, query).await?;
+    wait_for_requested_barrier(&group, query, true).await?;
     Ok(Json(group.get_balance()?))
 }
 
@@ -132,7 +141,7 @@ async fn list_accounts(
     SelectedGroup(group): SelectedGroup,
     Query(query): Query<AccountsQuery>,
 ) -> ApiResult<Json<AccountList>> {
-    wait_for_requested_barrier(&group, query).await?;
+    wait_for_requested_barrier(&group, query, false).await?;
     if group.is_visit() {
         return Ok(Json(AccountList { accounts: group.list_members()?, missing_ids: Vec::new() }));
     }

@@ -182,3 +182,25 @@ async fn till_that_once_paid_its_own_stall_is_current_and_shows_the_refund() {
     let sale = history["entries"].as_array().unwrap().iter().find(|entry| entry["position"] == position).unwrap();
     assert_eq!(sale["refunded_amount"], 1000, "{history}");
 }
+
+/// Bug 3202.
+#[tokio::test]
+async fn barrier_of_one_of_four_voters_fetches_the_refund_of_its_purchase() {
+    let festival = Festival::start().await;
+    let customer = festival.serve_new_customer("Cat", &festival.ticket["ticket"], "1").await;
+    let status = customer.run_line("status").await;
+    let [group_id, key] = ["group_id", "key"].map(|field| status[field].as_str().unwrap());
+    let line = format!("issuer top-up 40 --group {group_id} --account {key} --key issuer.key");
+    customer.run_text(&["top-up", festival.operator.run_text(line).await.trim()]).await;
+    let position = customer.run_line(festival.format_purchase("30").await).await["position"].clone();
+    let staff = [festival.network.start_phone("Ann").await, festival.network.start_phone("Ben").await];
+    for phone in staff.iter().chain([&customer]) {
+        phone.run_line(format!("join {} --name Staff", festival.till.run_text(&["invite"]).await)).await;
+    }
+    customer.wait_for_status(|status| status.voters.len() == 4).await;
+    festival.till.run_line(format!("refund {position} 10")).await;
+    let client = customer.connect_group().await;
+    client.list_accounts_with_barrier_timeout(Some(20_000)).await.unwrap();
+    let balance = client.get_balance().await.unwrap();
+    assert_eq!((balance.final_balance, balance.is_current), (2000, true));
+}

@@ -75,7 +75,7 @@ impl Group {
             return Ok(account);
         }
         let mut visit = self.read_visit(|visit| Ok(visit.get_balance()))?;
-        if self.is_voter() {
+        if self.is_in_every_quorum() {
             (visit.is_current, visit.is_refreshing) = (self.is_visit_balance_confirmed()?, false);
         }
         Ok(Balance {

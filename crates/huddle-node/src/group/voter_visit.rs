@@ -10,9 +10,15 @@ use crate::customer::VisitReader;
 use crate::error::Result;
 
 impl Group {
-    /// Returns whether this device is in the roster of the group. Its reads then wait for no answer to its visit.
+    /// Returns whether this device is in the roster of the group. Its history then needs no answer to its visit.
     pub fn is_voter(&self) -> bool {
         self.read(|engine, now| Ok(engine.get_status(now))).is_ok_and(|status| status.voters.contains(&status.key))
+    }
+
+    /// Returns whether this device is a voter, and the others are too few to answer its visit.
+    pub(super) fn is_in_every_quorum(&self) -> bool {
+        let status = self.read(|engine, now| Ok(engine.get_status(now)));
+        status.is_ok_and(|status| status.voters.contains(&status.key) && status.voters.len() <= status.quorum as usize)
     }
 
     /// Returns the sum of the refunds of the sale at `position`, if the store has that sale.
@@ -23,7 +29,7 @@ impl Group {
     }
 
     /// Returns whether the store shows no result or refund that the visit lacks and that changes what is left of a top-up.
-    pub(super) fn is_visit_balance_confirmed(&self) -> Result<bool> {
+    pub fn is_visit_balance_confirmed(&self) -> Result<bool> {
         let sales = self.read_visit(|visit| Ok(visit.list_top_up_sales()))?;
         let is_unchanged =
             |&(position, refunded): &(Position, Amount)| self.find_refunded_amount(position) == Some(refunded);
