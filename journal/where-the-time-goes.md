@@ -1,7 +1,7 @@
 # Where the time goes
 
 **Questions for the corrected harness.** On 16 machines: does the tunnel between machines add false collisions, what is 0.5.0's p99 without the
-emulator's artifact, and what do the later changes gain? At full size: does every payment become final, and what sets the p99?
+emulator's artifact, and what do the later changes gain? On 48 machines: how do 0.5.0 and the new code compare on the same hosts at the same time? At full size: does every payment become final, and what sets the p99?
 
 **Questions that one machine cannot answer.** On a festival's crowded channels, is the slowest payment's time spent in the machines or on the radio?
 Does the fix of bug 1500 hold on real processes, with faults? After the full run: do its slowest channels also fail with half as many nodes per core, and is commit 19f266c2 the cause?
