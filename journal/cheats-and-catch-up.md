@@ -45,7 +45,7 @@ The lowest ranks added symbols to any state or chunks that they overheard and co
 | Variant | Without | With |
 | --- | --- | --- |
 | Six ranks, which announce their own remaining counts: slowest arrival of 426's seeds 1 to 3 | 10, 11, 18 | 12, 9, 23 |
-| Ten ranks, also on an honest full channel | | 34, 13, 43 without convergence. Each helper renewed the others' orders, so they sent about five times a blob. |
+| Ten ranks, also on an honest full channel | | 34, 13, 43 without convergence. Each further server renewed the others' orders, so they sent about five times a blob. |
 | Seven ranks that announce nothing, beside marked flooders: first checkpoint in short `dishonest` | 15.4 | 7.0 |
 | The same run: slowest arrival; time to converge | 15, 9 | 25, 29 |
 
