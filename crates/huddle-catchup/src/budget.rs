@@ -1,6 +1,6 @@
 //! Limits the offers and the consideration that one source address can obtain with its requests.
 //!
-//! A request beyond the budget still selects its server and one further rank, which changes with its serial. So a member
+//! A request beyond the budget still selects its server and a few further ranks, which change with its serial. So a member
 //! whose address another one forges reaches every rank in the end.
 
 use std::time::Duration;
@@ -15,6 +15,14 @@ const REQUEST_COSTS: (Duration, Duration) = (Duration::from_millis(200), Duratio
 const MAX_DEBT: Duration = Duration::from_secs(12);
 /// Further requests add to the debt up to this, so that a pause of a flood restores no budget at once.
 const MAX_RECORDED_DEBT: Duration = Duration::from_secs(20);
+
+/// Returns the distance between the ranks that a request beyond the budget selects, of its `rank_count`.
+///
+/// An honest member that hears no voter selects all ranks for long, and needs one of its few neighbors to answer. So up to 7
+/// neighbors all do, and from 64 on only one rank does.
+pub(crate) fn compute_rank_step(neighbor_count: usize, rank_count: u8) -> u8 {
+    (neighbor_count / 4).pow(2).min(rank_count.into()).max(1) as u8
+}
 
 /// When each address will have repaid its requests.
 #[derive(Default)]
@@ -33,6 +41,13 @@ impl RequestBudgets {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Bug 3184.
+    #[test]
+    fn rank_step_grows_with_the_neighbors_up_to_the_rank_count() {
+        assert_eq!([0, 7, 20, 64].map(|count| compute_rank_step(count, u8::MAX)), [1, 1, 25, u8::MAX]);
+        assert_eq!([0, 4].map(|count| compute_rank_step(79, count)), [1, 4]);
+    }
 
     #[test]
     fn budget_admits_honest_rates_and_ends_a_flood_of_any_rank_count() {

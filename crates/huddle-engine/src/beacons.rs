@@ -21,6 +21,8 @@ const GOSSIP_TIMEOUT: Duration = Duration::from_secs(5);
 const BEACON_INTERVAL: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(8);
 /// Limits the rate of replies, and lets the first one cancel the others.
 const REPLY_DELAY: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(2);
+/// A relayed beacon and its reply cross many lossy hops, so a waiting node repeats its own this many times.
+const RELAYED_REPEAT_COUNT: u32 = 2;
 /// How long a beacon makes a node wait. It exceeds the longest interval between two probes.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -32,6 +34,8 @@ pub(crate) struct Beacons {
     reply_at: Option<Instant>,
     /// Whether that beacon goes beyond the neighbors.
     is_reply_relayed: bool,
+    /// How many relayed beacons follow that one.
+    repeat_count: u32,
     /// The last beacon that was ahead of this node, and when it expires.
     claim: Option<(Beacon, Instant)>,
 }
@@ -82,7 +86,7 @@ impl Beacons {
             self.claim = Some((beacon, context.now + CLAIM_TIMEOUT));
         }
         if self.is_broadcast {
-            (self.periodic_at, self.reply_at, self.is_reply_relayed) = Default::default();
+            (self.periodic_at, self.reply_at, self.is_reply_relayed, self.repeat_count) = Default::default();
         }
     }
 
@@ -99,6 +103,7 @@ impl Beacons {
     /// the only path to voters that have not heard of the payload, and its summary then makes them pull it.
     pub fn handle_strict_probe(&mut self, context: &mut Context, gossip: &mut Gossip) {
         if is_gossip_silent(context.node(), gossip) {
+            self.repeat_count = RELAYED_REPEAT_COUNT;
             self.schedule_relayed_beacon(context);
         } else if context.status.voter.is_none() {
             gossip.request_probe();
@@ -143,6 +148,11 @@ impl Beacons {
             return Some(message);
         }
         context.send_message(Recipient::All, message);
+        if self.repeat_count > 0 {
+            self.repeat_count -= 1;
+            self.schedule_relayed_beacon(context);
+            context.set_deadline(self.reply_at);
+        }
         None
     }
 }
