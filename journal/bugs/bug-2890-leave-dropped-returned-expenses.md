@@ -6,6 +6,8 @@
   it had got them back, so the holder dropped them.
 - **Fix.** The `Leave` waits for them, unless no voter holds the account's history. A restored store in a kitty also asks its neighbors for its account's runs before it signs
   anything, until three queries have brought no new one. A neighbor answers that even while its group is ordering.
+- **Later fix.** The second test failed with four members once other changes had moved its timing. The quorum ordered Ann's first expense during her query, and Ben did not
+  answer a summary below the final nonce. He now does, and an own run beyond her chain prolongs her query, up to 64 times, until she has caught up.
 - **Not chosen.** Holders could keep displaced runs for their author. A leaver would still have to wait for them, and could not tell them from replayed ones without searching its history.
 - **Tests.** `restored_author_signs_its_exchanged_expenses_again_before_it_leaves` and `restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds`.
 - **Cost.** The first entry after a restore waits for three times 250 ms and a round trip.

@@ -1,14 +1,18 @@
 //! Keeps members' signed entries while the group has no quorum, and exchanges them with any neighbor.
 //!
 //! Invariants:
-//! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries.
+//! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries, unless
+//!   they come from [dropped events](counted_runs).
 //! - A held run has no effect until a voter's event orders it, exactly as if its author had sent it.
-//! - Only a restored store or a node without a quorum sends summaries unasked. A node that is ordering answers only the former.
+//! - Only a restored store, the sender of a dissolution or a node without a quorum sends summaries unasked. A node that is ordering
+//!   does not answer the last.
 //!
 //! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
 //! replies with its own summary. A holder that cannot order sends its runs unasked once the group may have a quorum.
 
+mod counted_runs;
 mod dissolution;
+mod dissolution_query;
 pub(crate) mod exchange;
 mod lost_entries;
 pub(crate) mod portable_runs;
@@ -25,7 +29,9 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::counted_runs::CountedRuns;
 use self::dissolution::DissolutionNotice;
+use self::dissolution_query::{DissolutionQuery, QUERY_MARKER};
 use self::lost_entries::LostEntries;
 use self::restore_query::RestoreQuery;
 use crate::outbox::{ChainHead, Outbox};
@@ -85,6 +91,8 @@ pub(crate) struct PendingPool {
     requested: BTreeSet<(AccountId, Nonce)>,
     /// Whether one of them is for a [restored store](restore_query), whose summary names only its own account.
     is_queried: bool,
+    /// Whether one of them is for the [sender of a dissolution](dissolution_query), which waits only briefly.
+    is_dissolution_queried: bool,
     /// Whether a neighbor holds a run that this node lacks.
     is_behind: bool,
     reply_at: Option<Instant>,
@@ -96,8 +104,10 @@ pub(crate) struct PendingPool {
     submission: Option<(Instant, BTreeMap<RunKey, Instant>)>,
     /// When this node, which cannot order items, next sends its runs to the voters.
     offer_at: Option<Instant>,
+    counted_runs: CountedRuns,
     pub lost_entries: LostEntries,
     pub dissolution: DissolutionNotice,
+    dissolution_query: DissolutionQuery,
     pub restore_query: RestoreQuery,
 }
 
@@ -147,11 +157,12 @@ impl PendingPool {
     pub fn load(store: &Store) -> StoreResult<Self> {
         let rows = store.read_rows(&RUNS, .., Direction::Ascending, usize::MAX)?.into_iter();
         let runs = rows.map(|(_, (account, run))| ((account, run.entries.get_nonces().end), run));
-        Ok(Self { runs: runs.collect(), lost_entries: LostEntries::load(store)?, ..Self::default() })
+        let (lost_entries, counted_runs) = (LostEntries::load(store)?, CountedRuns::load(store)?);
+        Ok(Self { runs: runs.collect(), lost_entries, counted_runs, ..Self::default() })
     }
 
     pub fn is_idle(&self) -> bool {
-        self.runs.is_empty() && self.changed.is_empty() && self.reply_at.is_none()
+        self.runs.is_empty() && self.changed.is_empty() && self.reply_at.is_none() && self.counted_runs.is_idle()
     }
 
     /// Iterates over the runs, by account and nonce.
@@ -197,8 +208,14 @@ impl PendingPool {
         runs.fold(ChainHead::from_account(Some(account)), |head, (_, run)| extend_head(head, &run.entries))
     }
 
-    /// Drops the runs whose nonces are consumed, or that no longer continue their account's chain.
+    /// Brings the runs up to date with `ledger`.
     pub fn prune_runs(&mut self, ledger: &Ledger) {
+        self.drop_obsolete_runs(ledger);
+        self.recover_dropped_runs(ledger);
+    }
+
+    /// Drops the runs whose nonces are consumed, or that no longer continue their account's chain.
+    fn drop_obsolete_runs(&mut self, ledger: &Ledger) {
         if self.runs.is_empty() {
             self.dissolution.expire_notice(ledger);
         }
@@ -219,11 +236,12 @@ impl PendingPool {
         self.changed.extend(dropped.map(|(key, _)| key));
     }
 
-    /// Adds `run` if it extends its account's chain within the limits and `is_authentic`. Returns whether it did.
+    /// Adds `run` if it extends its account's chain by at most `max_entry_count` entries and `is_authentic`. Returns whether it did.
     fn insert_run(
         &mut self,
         ledger: &Ledger,
         run: SignedEntries,
+        max_entry_count: Nonce,
         is_authentic: impl Fn(&SignedEntries) -> bool,
     ) -> bool {
         let Some(account) = ledger.find_account(&run.key).filter(|account| is_member(ledger, account)) else {
@@ -231,7 +249,7 @@ impl PendingPool {
         };
         let (head, key) = (self.compute_head(account), (account.id, run.entries.get_nonces().end));
         let is_valid = extend_head(head, &run.entries) != head
-            && key.1 <= account.next_nonce + MAX_ENTRY_COUNT
+            && key.1 <= account.next_nonce + max_entry_count
             && run.entries.operations.iter().all(can_share)
             && Payload { items: vec![Item::Carried(Box::new(run.clone()))] }.is_within_limits()
             && is_authentic(&run);
@@ -253,7 +271,7 @@ impl PendingPool {
             && let Some(mut entries) = outbox.build_entries(Some(account), first_nonce, MAX_BATCH_BYTES)
         {
             truncate_run(&mut entries, end);
-            if !self.insert_run(ledger, SignedEntries::sign(ledger.group(), entries, key), |_| true) {
+            if !self.insert_run(ledger, SignedEntries::sign(ledger.group(), entries, key), MAX_ENTRY_COUNT, |_| true) {
                 return;
             }
         }
@@ -280,23 +298,32 @@ impl PendingPool {
                     }
                     let own_account = ledger.find_account(own_key).filter(|_| run.key == *own_key);
                     let own_run = own_account.map(|account| (self.compute_head(account), run.entries.clone()));
-                    if self.insert_run(ledger, run, |run| run.verify(ledger.group(), verifier))
-                        && let Some((head, entries)) = own_run
+                    if own_run.as_ref().is_some_and(|(head, entries)| entries.first_nonce > head.nonce)
+                        && run.verify(ledger.group(), verifier)
                     {
+                        self.restore_query.record_early_answer();
+                    }
+                    if !self.insert_run(ledger, run, MAX_ENTRY_COUNT, |run| run.verify(ledger.group(), verifier)) {
+                        continue;
+                    }
+                    self.dissolution_query.record_answer();
+                    if let Some((head, entries)) = own_run {
                         self.lost_entries.add_run(head, &entries);
                         self.restore_query.record_answer();
                     }
                 }
             }
             PendingMessage::Summary(ends) => {
+                self.is_dissolution_queried |= ends.contains(&QUERY_MARKER);
                 let (ends, mut is_equal) = (BTreeMap::from_iter(ends), true);
                 for account in iter_members(ledger) {
                     let Some(&end) = ends.get(&account.id) else { continue };
                     let own_end = self.compute_head(account).nonce;
                     is_equal &= end == own_end;
                     self.is_behind |= end > own_end;
-                    // A neighbor below the final nonce must catch up before a run continues its chain.
-                    if (account.next_nonce..own_end).contains(&end) {
+                    // A neighbor below the final nonce must catch up before a run continues its chain. A restored store
+                    // learns from the run that it must wait for that.
+                    if end < own_end && (end >= account.next_nonce || ends.len() == 1) {
                         let lacking = self.runs.range((account.id, end + 1)..=(account.id, own_end));
                         self.requested.extend(lacking.map(|(key, _)| key));
                     }
@@ -321,7 +348,8 @@ impl PendingPool {
         byte_interval: Duration,
     ) -> Option<PendingMessage> {
         self.is_queried &= !self.requested.is_empty();
-        if quorum == QuorumState::Ordering && !self.is_queried {
+        self.is_dissolution_queried &= !self.requested.is_empty();
+        if quorum == QuorumState::Ordering && !self.is_queried && !self.is_dissolution_queried {
             (self.requested, self.is_behind, self.reply_at) = Default::default();
         }
         if self.poll_timeout(quorum, byte_interval).is_none_or(|time| time > now) {
@@ -353,11 +381,9 @@ impl PendingPool {
     /// Returns when to call [`Self::poll_message`].
     pub fn poll_timeout(&self, quorum: QuorumState, byte_interval: Duration) -> Option<Instant> {
         let (sent_at, byte_count) = self.last_sent;
-        self.reply_at
-            .into_iter()
-            .chain(self.get_summary_time(quorum))
-            .min()
-            .map(|time| time.max(sent_at + byte_interval * byte_count))
+        let wait = byte_interval * byte_count;
+        let wait = if self.is_dissolution_queried { wait.min(MAX_REPLY_DELAY) } else { wait };
+        self.reply_at.into_iter().chain(self.get_summary_time(quorum)).min().map(|time| time.max(sent_at + wait))
     }
 
     /// Returns the runs that this node should put into an event now, and when the next is due. `get_delay` returns how long
@@ -396,7 +422,9 @@ impl PendingPool {
                 None => store.delete_row(&RUNS, &encode_key(key)),
             }
         }
-        self.lost_entries.save_changes(store) | !std::mem::take(&mut self.changed).is_empty()
+        self.lost_entries.save_changes(store)
+            | self.counted_runs.save_changes(store)
+            | !std::mem::take(&mut self.changed).is_empty()
     }
 }
 

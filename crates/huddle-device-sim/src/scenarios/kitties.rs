@@ -137,7 +137,7 @@ fn pending_payment_of_a_lost_store_is_provisional_until_it_is_ordered_or_dropped
         world.restore_backup(ANN);
         world.submit_request(ANN, KITTY, "restored", build_payment(20));
         world.advance_time(TIMEOUT);
-        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(20, true), (100, true)]);
+        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(expected_net, true), (100, true)]);
         world.set_partition(&[first_to_return], None);
         world.advance_time(TIMEOUT);
         let (_, is_provisional) = world.read_net(if first_to_return == ANN { BEN } else { ANN }, BEN);

@@ -46,6 +46,8 @@ pub(crate) struct EventCreator {
     awaited_since: Option<(Height, Instant)>,
     /// The first nonce that no event of `voter` holds, as far as this run knows.
     unsent_nonce: Nonce,
+    /// The end of the last own signed run in those events.
+    signed_nonce: Nonce,
     /// The first own event since ordering was last interrupted.
     progress_barrier: Option<EventId>,
     budget: EntryBudget,
@@ -57,7 +59,7 @@ pub(crate) struct EventCreator {
 impl EventCreator {
     /// Makes the next event start at the account's final nonce again.
     pub fn forget_sent_entries(&mut self) {
-        self.unsent_nonce = 0;
+        (self.unsent_nonce, self.signed_nonce) = (0, 0);
     }
 
     pub fn set_voter(&mut self, voter: Option<VoterId>) {
@@ -229,15 +231,20 @@ impl EventCreator {
             payload.items.extend(node.ledger.sign_checkpoint(node.secret_key));
         }
         payload.items.extend(roster_items);
-        let entries =
+        let mut entries =
             outbox.build_entries(node.get_own_account(), self.unsent_nonce, self.budget.compute_entry_budget(node));
+        let portable_run =
+            entries.as_mut().and_then(|entries| sign_portable_run(node, outbox, self.signed_nonce, &payload, entries));
         self.budget.record_own_entries(entries.as_ref().map_or(0, codec::get_encoded_size));
-        if let Some(entries) = entries {
-            let (end_nonce, portable_run) = (entries.get_nonces().end, sign_portable_run(node, outbox, &entries));
+        if let Some(entries) = entries.filter(|entries| !entries.operations.is_empty()) {
+            let end_nonce = entries.get_nonces().end;
             if payload.try_push(Item::Own(entries)).is_ok() {
                 self.unsent_nonce = end_nonce;
-                portable_run.map(|run| payload.try_push(run));
             }
+        }
+        if let Some(run) = portable_run {
+            self.signed_nonce = run.entries.get_nonces().end;
+            payload.items.push(Item::Carried(Box::new(run)));
         }
         payload
     }

@@ -18,9 +18,9 @@ use crate::outbox::{ChainHead, Outbox};
 const LOST_ENTRIES: Table<[u8; 6], LostEntry> = Table::new("engine.lost_entries");
 
 #[derive(Clone, Serialize, Deserialize)]
-struct LostEntry {
-    nonce: Nonce,
-    operation: Operation,
+pub(crate) struct LostEntry {
+    pub nonce: Nonce,
+    pub operation: Operation,
     conditions: Vec<Condition>,
 }
 
@@ -77,11 +77,17 @@ impl LostEntries {
 
     /// Gives a nonce to each entry whose tag `outbox` lacks. The account's history below `head` must be complete.
     pub fn assign_nonces(&self, outbox: &mut Outbox, head: ChainHead) {
-        let known_tags = outbox.list_tags();
-        let mut entries = Vec::from_iter(self.entries.iter().filter(|(tag, _)| !known_tags.contains(&EntryTag(**tag))));
-        entries.sort_by_key(|(_, entry)| entry.nonce);
-        for (&tag, LostEntry { operation, conditions, .. }) in entries {
-            outbox.push_lost_entry(head, EntryTag(tag), operation.clone(), conditions.clone());
+        for (tag, LostEntry { operation, conditions, .. }) in self.list_unsigned_entries(outbox) {
+            outbox.push_lost_entry(head, tag, operation.clone(), conditions.clone());
         }
+    }
+
+    /// Lists the entries whose tags `outbox` lacks, by their former nonces.
+    pub fn list_unsigned_entries(&self, outbox: &Outbox) -> Vec<(EntryTag, &LostEntry)> {
+        let known_tags = outbox.list_tags();
+        let entries = self.entries.iter().map(|(&tag, entry)| (EntryTag(tag), entry));
+        let mut entries = Vec::from_iter(entries.filter(|(tag, _)| !known_tags.contains(tag)));
+        entries.sort_by_key(|(_, entry)| entry.nonce);
+        entries
     }
 }

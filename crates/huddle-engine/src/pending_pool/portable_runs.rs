@@ -2,47 +2,51 @@
 //!
 //! A voter's own entries are signed only by its event, which no other voter can have ordered. So an event with an expense also
 //! holds a signed run of it. A payment gets none, because that would triple the size of the usual event.
+//!
+//! Invariant: the signed runs in a voter's events continue its chain without a gap, up to the last expense in those events.
 
-use huddle_consensus::Consensus;
 use huddle_ledger::affects_debts;
-use huddle_types::{Entries, Item, Operation, SignedEntries};
+use huddle_types::{Entries, Item, Nonce, Operation, Payload, SignedEntries};
 
 use super::exchange::can_hold_entries;
-use super::{MAX_BATCH_BYTES, PendingPool, can_share, truncate_run};
-use crate::context::Context;
+use super::{MAX_BATCH_BYTES, MAX_ENTRY_COUNT, can_share, truncate_run};
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
-use crate::unordered::iter_unordered_runs;
 
-/// Returns the signed run that must accompany `own_entries` in an event. It starts at the account's final nonce.
-pub(crate) fn sign_portable_run(node: NodeView, outbox: &Outbox, own_entries: &Entries) -> Option<Item> {
+/// Iterates over the nonces of the `entries` that need a signed run.
+fn iter_portable_nonces(entries: &Entries) -> impl Iterator<Item = Nonce> {
     let is_portable = |operation: &Operation| affects_debts(operation) && !matches!(operation, Operation::Transfer(_));
-    let last_index = own_entries.operations.iter().rposition(is_portable)?;
-    if !can_hold_entries(node) || node.is_sole_voter() {
-        return None;
-    }
-    let mut run = outbox.build_entries(node.get_own_account(), node.get_final_nonce(), MAX_BATCH_BYTES)?;
-    truncate_run(&mut run, own_entries.first_nonce + last_index as u64 + 1);
-    (run.operations.iter().all(can_share) && run.operations.iter().any(is_portable))
-        .then(|| Item::Carried(Box::new(SignedEntries::sign(node.ledger.group(), run, node.secret_key))))
+    entries.get_nonces().zip(&entries.operations).filter(move |(_, each)| is_portable(each)).map(|(nonce, _)| nonce)
 }
 
-impl PendingPool {
-    /// Keeps the other members' signed runs in the unordered events, if they affect debts.
-    pub fn keep_unordered_runs(&mut self, context: &mut Context, consensus: &Consensus) {
-        let node = context.node();
-        if !can_hold_entries(node) {
-            return;
+/// Returns the signed run that must accompany `own_entries` in `payload`, and removes from `own_entries` the first expense that
+/// the run does not reach, with all later entries. Earlier events hold runs up to `signed_nonce`.
+pub(crate) fn sign_portable_run(
+    node: NodeView,
+    outbox: &Outbox,
+    signed_nonce: Nonce,
+    payload: &Payload,
+    own_entries: &mut Entries,
+) -> Option<SignedEntries> {
+    iter_portable_nonces(own_entries).next().filter(|_| can_hold_entries(node) && !node.is_sole_voter())?;
+    let shareable_count = outbox.iter_operations(node.get_final_nonce()).take_while(|each| can_share(each)).count();
+    let shareable_end = node.get_final_nonce() + shareable_count as Nonce;
+    let last_nonce = iter_portable_nonces(own_entries).take_while(|&nonce| nonce < shareable_end).last()?;
+    let mut run = outbox.build_entries(node.get_own_account(), signed_nonce, MAX_BATCH_BYTES)?;
+    let max_end = run.get_nonces().end.min(run.first_nonce + MAX_ENTRY_COUNT).min(last_nonce + 1);
+    for end_nonce in (run.first_nonce + 1..=max_end).rev() {
+        truncate_run(&mut run, end_nonce);
+        let mut entries = own_entries.clone();
+        if let Some(nonce) = iter_portable_nonces(own_entries).find(|nonce| (end_nonce..shareable_end).contains(nonce))
+        {
+            truncate_run(&mut entries, nonce);
         }
-        let mut runs = Vec::from_iter(iter_unordered_runs(consensus, node.ledger).filter_map(|(_, item)| match item {
-            Item::Carried(run) if run.key != node.key && run.entries.operations.iter().any(affects_debts) => Some(run),
-            _ => None,
-        }));
-        runs.sort_by_key(|run| run.entries.first_nonce);
-        self.prune_runs(node.ledger);
-        for run in runs {
-            self.insert_run(node.ledger, (**run).clone(), |run| run.verify(node.ledger.group(), context.verifier));
+        let signed = SignedEntries::sign(node.ledger.group(), run.clone(), node.secret_key);
+        let items = [Item::Own(entries.clone()), Item::Carried(Box::new(signed.clone()))];
+        if (Payload { items: [&payload.items[..], &items].concat() }).is_within_limits() {
+            *own_entries = entries;
+            return Some(signed);
         }
-        self.save_entries(context);
     }
+    None
 }

@@ -15,10 +15,13 @@ use crate::message::Message;
 /// The query ends after this many summaries have brought no new run. A holder cannot be told from a member that holds nothing,
 /// so there is no last answer.
 const UNANSWERED_QUERY_COUNT: u32 = 3;
+/// The most runs beyond this store's chain that prolong the query. A replayed run of a displaced chain never continues it.
+const MAX_EARLY_ANSWER_COUNT: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct RestoreQuery {
     unanswered_count: u32,
+    early_answer_count: u32,
     next_time: Instant,
     is_finished: bool,
 }
@@ -26,6 +29,14 @@ pub(crate) struct RestoreQuery {
 impl RestoreQuery {
     pub(super) fn record_answer(&mut self) {
         self.unanswered_count = 0;
+    }
+
+    /// Records an own run that can continue the chain only once this store has caught up.
+    pub(super) fn record_early_answer(&mut self) {
+        if self.early_answer_count < MAX_EARLY_ANSWER_COUNT {
+            self.early_answer_count += 1;
+            self.record_answer();
+        }
     }
 }
 

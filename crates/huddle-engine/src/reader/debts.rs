@@ -80,6 +80,15 @@ impl GroupReader<'_> {
         joins.extend(self.node.local.join.iter().filter(|_| account.is_some()).map(|join| (self.node.key, join)));
         let mut provisional = ProvisionalLedger::new(self.node.ledger, runs, &joins);
         self.revive_accounts(&mut provisional, &[own_id])?;
+        // A restored store's own entries displace the runs that it has got back. It signs those again later.
+        for (tag, entry) in pool.lost_entries.list_unsigned_entries(self.outbox) {
+            let may_be_ordered = entry.nonce < self.node.get_final_nonce() && !self.planner.has_complete_history();
+            if !may_be_ordered
+                && !provisional.entries.iter().any(|executed| (executed.account, executed.tag) == (own_id, tag))
+            {
+                provisional.execute_unsigned_entry(own_id, tag, entry.operation.clone());
+            }
+        }
         Ok(provisional)
     }
 

@@ -19,6 +19,8 @@ pub struct DebtsView {
     /// Whether the groups continue one that is not among them.
     pub lacks_earlier_group: bool,
     /// The other groups that belong to the sum and are not in it, such as a continuation that this device has not joined.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(required))]
     pub missing_groups: Vec<MissingGroupView>,
     /// Number of archived accounts that this node has not fetched.
     pub missing_account_count: u64,
@@ -34,10 +36,16 @@ pub struct DebtsView {
     pub carried_entries: Vec<CarriedEntryView>,
     /// This account's requests that have no position and are not included: they have failed, are withdrawn, or wait for
     /// something that this node lacks. `expected_rejection` has the reason.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(required))]
     pub omitted_entries: Vec<ProvisionalEntryView>,
     /// The unpaid requests of an archive, which are not included. Releases before 0.5 recorded a split as a request.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(required))]
     pub unpaid_requests: Vec<ExpenseView>,
     /// The number of this account's entries of other groups that continuing would enter into the group whose debts were read.
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(required))]
     pub unentered_count: u64,
 }
 
@@ -167,6 +175,8 @@ pub struct ExpenseView {
     /// The expense, including the author's own part.
     pub total: u64,
     /// Whether one member bears all of it and its `reference` starts with "Cash repayment".
+    #[serde(default)]
+    #[cfg_attr(feature = "openapi", schema(required))]
     pub is_repayment: bool,
     /// The shares that count.
     pub open_shares: Vec<ExpenseShareView>,
@@ -218,7 +228,8 @@ pub struct ProvisionalEntryView {
 #[cfg_attr(feature = "uniffi", derive(uniffi::Record))]
 pub struct CarriedEntryView {
     /// The group of the original.
-    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    #[serde(default = "get_unknown_group_id")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String, required))]
     pub group_id: GroupId,
     /// The original's id, if it was submitted through this node.
     pub submission_id: Option<SubmissionId>,
@@ -246,4 +257,33 @@ pub enum CountedVersion {
     Copy,
     /// The original if it was applied, and otherwise none. Only the log of its group shows which.
     Undetermined,
+}
+
+/// Replaces an id that a node of 0.5.0 does not send.
+fn get_unknown_group_id() -> GroupId {
+    GroupId([0; 32])
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Bug 3224.
+    #[test]
+    fn debts_of_a_node_of_release_0_5_0_are_decoded() {
+        let party = json!({"key": "11".repeat(32), "name": "Ann"});
+        let expense = json!({
+            "id": "00", "group_id": "22".repeat(32), "author": party, "reference": "", "total": 1,
+            "open_shares": [], "declined_shares": [],
+        });
+        let carried_entry = json!({"author": party, "amount": 1, "reference": "", "counted": "copy"});
+        let debts = json!({
+            "is_provisional": false, "groups": [], "lacks_earlier_group": false, "missing_account_count": 0, "positions": [],
+            "payments": [], "expenses": [expense], "provisional_entries": [], "carried_entries": [carried_entry],
+        });
+        let view: DebtsView = serde_json::from_value(debts).unwrap();
+        assert_eq!((view.expenses[0].is_repayment, view.carried_entries[0].amount), (false, 1));
+    }
 }

@@ -51,17 +51,17 @@ async fn continuation_without_a_quorum_is_not_continued_and_is_missed_if_its_sto
 #[tokio::test]
 async fn rejected_payment_whose_copy_counts_is_reported_as_counted() {
     let network = Network::start().await;
-    let [ann, mut ben] = form_kitty(&network, ["Ann", "Ben"]).await;
+    let [ann, mut ben, cy] = form_kitty(&network, ["Ann", "Ben", "Cy"]).await;
     let old_id = get_group_id(&ann).await;
-    // The group closes Ben's account at its first chance, and Ann's second event follows that.
-    ann.process.pause().unwrap();
-    ben.run_line("leave --no-wait").await;
-    ben.wait_for_status(|status| status.needed_voter_count > 0).await;
-    ben.process.pause().unwrap();
-    ann.process.resume().unwrap();
-    ann.run_line("pay @1 7 --id taxi --no-wait").await;
+    let position = ben.run_line("request Ann 7").await["position"].take();
+    ann.run_line("wake").await;
+    // Ann's payment follows Ben's cancellation in the group's order. Her provisional view executes her own account first.
+    cy.process.pause().unwrap();
+    ben.run_line(format!("cancel-request {position} --no-wait")).await;
+    ann.wait_for_status(|status| status.needed_voter_count > 0).await;
+    ann.run_line(format!("pay-request {position} --id taxi --no-wait")).await;
     ann.run_line("continue").await;
-    ben.process.resume().unwrap();
+    cy.process.resume().unwrap();
     let outcome = ann.run_line(format!("wait taxi --group {old_id}")).await;
     assert_eq!((&outcome["state"], &outcome["is_copy_counted"]), (&json!("rejected"), &json!(true)));
     assert_eq!(read_nets(&ann.run_line("debts").await)["Ann"], -700);

@@ -298,6 +298,109 @@ fn expense_that_another_member_has_counted_outlasts_its_event() {
     assert_eq!(world.read_net(CLEO, BEN), (20, false));
 }
 
+/// Bug 3220. Ben submits `payment_count` payments and then `expense_count` expenses at once, and goes before he detects the stall.
+/// Returns his net position as Ann has counted it, and as it is final.
+fn drop_events_of_burst(payment_count: usize, expense_count: usize, memo_length: usize) -> (i64, (i64, bool)) {
+    let mut world = form_kitty(7);
+    world.set_partition(&[ANN, BEN], Some(1));
+    for index in 0..payment_count {
+        let request = Request::Transfer { payee: world.users[ANN].key, amount: 1, reference: "x".repeat(memo_length) };
+        world.submit_request(BEN, KITTY, &format!("pay{index}"), request);
+    }
+    for index in 0..expense_count {
+        world.submit_split(BEN, KITTY, &format!("{index:x<memo_length$}"), 2, &[ANN, BEN]);
+    }
+    world.advance_time(Duration::from_millis(1500));
+    world.stop_device(world.users[BEN].device);
+    world.advance_time(Duration::from_secs(1));
+    let (counted_net, _) = world.read_net(ANN, BEN);
+    world.submit_split(CLEO, KITTY, "busy", 2, &[CLEO, DEV]);
+    world.expect_within_timeout(|world| world.run_on_group(CLEO, KITTY, Group::get_status).voter_count == 5);
+    revive_without_ben(&mut world);
+    (counted_net, world.read_net(CLEO, BEN))
+}
+
+/// Bug 3220.
+#[test]
+fn counted_expenses_that_exceed_one_run_outlast_their_events() {
+    for (payment_count, expense_count, memo_length) in [(0, 30, 40), (0, 80, 4), (30, 1, 40)] {
+        let expected_net = expense_count as i64 - payment_count as i64;
+        let nets = drop_events_of_burst(payment_count, expense_count, memo_length);
+        assert_eq!(nets, (expected_net, (expected_net, false)), "{payment_count} payments, {expense_count} expenses");
+    }
+}
+
+/// Bug 2760. The quorum needs no event of Cleo, who holds Ben's expenses and has lost her vote.
+#[test]
+fn dissolution_follows_the_expenses_that_a_neighbor_outside_the_quorum_holds() {
+    for member_count in [7, 10] {
+        let mut world = form_kitty(member_count);
+        world.set_partition(&[BEN, CLEO], Some(1));
+        for index in 0..12 {
+            world.submit_split(BEN, KITTY, &format!("meal{index}"), 2, &[ANN, BEN]);
+            world.advance_time(Duration::from_secs(5));
+        }
+        world.submit_split(DEV, KITTY, "busy", 2, &[DEV, EVE]);
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.read_net(CLEO, BEN).0, 12);
+        world.stop_device(world.users[BEN].device);
+        world.set_partition(&[CLEO], None);
+        world.submit_request(ANN, KITTY, "close", Request::Dissolve {});
+        world.advance_time(TIMEOUT);
+        assert_eq!(world.run_on_group(ANN, KITTY, Group::get_status).phase, Phase::Dissolved);
+        assert_eq!(world.read_net(ANN, BEN), (12, false), "{member_count} members");
+    }
+}
+
+/// Bug 3221. Eve reads her debts while Ben's expenses are unordered, before and after her `Leave`.
+#[test]
+fn reading_debts_neither_delays_a_leave_nor_undoes_it() {
+    let mut world = form_kitty(5);
+    let mut phases = Vec::new();
+    for step in 0..1000 {
+        if step % 5 == 0 {
+            world.submit_split(BEN, KITTY, &format!("meal{step}"), 2, &[ANN, BEN]);
+        }
+        if step == 50 {
+            world.run_on_group(EVE, KITTY, Group::leave);
+        }
+        world.advance_time(Duration::from_millis(20));
+        world.read_debts(EVE, KITTY);
+        phases.push(world.run_on_group(EVE, KITTY, Group::get_status).phase);
+    }
+    assert_eq!(phases[500..].iter().find(|&&phase| phase != Phase::Left), None);
+}
+
+/// Without a quorum, Ann restores a backup beside Ben, who holds three of her expenses, and records a fourth.
+fn add_expense_after_restore_in_stall() -> World {
+    let mut world = form_kitty(7);
+    world.save_backup(ANN);
+    world.set_partition(&[ANN, BEN], Some(1));
+    exchange_three_expenses(&mut world);
+    world.restore_backup(ANN);
+    world.advance_time(EXCHANGE_TIME);
+    world.submit_split(ANN, KITTY, "new", 40, &[ANN, BEN]);
+    world.advance_time(EXCHANGE_TIME);
+    world
+}
+
+/// Bug 3223.
+#[test]
+fn restored_author_counts_its_held_expenses_during_a_stall() {
+    let mut world = add_expense_after_restore_in_stall();
+    assert_eq!(world.read_net(ANN, BEN), (-80, true));
+    world.set_partition(&[ANN, BEN], None);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.read_net(CLEO, BEN), (-80, false));
+}
+
+/// Bug 3223.
+#[test]
+#[should_panic(expected = "Ben lacks the new expense")]
+fn restored_author_passes_a_new_expense_to_the_holder_of_its_earlier_ones() {
+    assert_eq!(add_expense_after_restore_in_stall().read_net(BEN, BEN), (-80, true), "Ben lacks the new expense");
+}
+
 /// Bug 2833.
 #[test]
 fn payment_that_another_pending_one_funds_counts_and_an_unfunded_one_is_reported() {
