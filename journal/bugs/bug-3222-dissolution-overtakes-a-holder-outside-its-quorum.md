@@ -7,7 +7,9 @@
 - **Fix.** After its barrier, the sender asks its neighbors for their runs until five summaries have brought no new one, and waits until those are ordered. That needs no event of the holder,
   and so covers one without a vote too.
 - **Wrong guess.** The holder had skipped the run that the author's own event covered, which looked like the cause. But its event cites that one, so they are ordered together.
+- **Failed attempts.** Always querying made a complete group's dissolution too slow for an existing test. Counting a voter as present by its last verified event
+  failed 4 of 12 runs, because the holder relays the absent author's old events.
 - **Not chosen.** Waiting for an event of every voter that is heard needs a timeout as well, and misses a holder without a vote.
 - **Test.** `dissolution_follows_the_expenses_that_a_neighbor_outside_the_quorum_holds`.
-- **Cost.** Unless every member is a voter that was heard within 2 s, a dissolution or a vote for one waits five more times 250 ms and a round trip. A holder answers at up to four messages per second, outside the exchange's share of airtime.
+- **Cost.** Unless every member is a voter that was heard directly within 2 s, a dissolution or a vote for one waits five more times 250 ms and a round trip. A holder answers at up to four messages per second, outside the exchange's share of airtime.
 - **Limit.** At 20% loss all five queries miss a holder in 0.6% of cases, by calculation. A holder out of direct range, or on 0.5.0, is not reached.

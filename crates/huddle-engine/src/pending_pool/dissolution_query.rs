@@ -35,7 +35,7 @@ impl DissolutionQuery {
 
 impl PendingPool {
     /// Sends the query that is due for the dissolution that is submission `index`. Returns when to call it again, or `None` if
-    /// the neighbors have sent all their runs, or no member is absent.
+    /// the neighbors have sent all their runs, or no member is absent. `get_last_heard` must ignore relayed events, which may be old.
     pub fn query_held_runs(
         &mut self,
         context: &mut Context,
