@@ -385,3 +385,37 @@ fn top_up_that_a_refund_returns_to_the_founder_bears_no_commission() {
     scenario.check_final_batch("");
     assert_eq!(scenario.get_paid_total(0), 5900);
 }
+
+/// Bugs 2644 and 2650, with the statements of release 0.5.0.
+#[test]
+fn estimate_is_exact_if_only_the_founder_pays_after_the_batch() {
+    assert_eq!(run_second_day(&[Step::Pay { payer: 0, payee: 2, amount: 800 }], false), [0, 0, 800, 0]);
+    for (amount, expected) in [(1, 8499), (4000, 4500)] {
+        let mut scenario = Scenario::new(10, false);
+        scenario.run_step(Step::TopUp { payee: 0, amount: 4000 });
+        scenario.run_step(Step::Pay { payer: 0, payee: 2, amount });
+        scenario.run_step(Step::Sell { amount: 5000 });
+        scenario.check_final_batch("");
+        assert_eq!(scenario.get_paid_total(0), expected);
+    }
+}
+
+#[test]
+fn partial_list_gives_the_estimate() {
+    let mut scenario = Scenario::new(0, true);
+    let steps = [Step::Pay { payer: 0, payee: 2, amount: 800 }, Step::Pay { payer: 0, payee: 3, amount: 400 }];
+    FIRST_DAY.into_iter().chain(steps).for_each(|step| scenario.run_step(step));
+    scenario.stall.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    let (issuer, group) = (Some(derive_operator_key().get_public_key()), *scenario.stall.ledger.group());
+    let terms = Terms { issuer, registered_groups: [group].into(), ..Terms::default() };
+    let statement = scenario.stall.export_sales_statement(..);
+    for omitted_index in 0..3 {
+        let mut transfers = scenario.stall.list_founder_transfers();
+        transfers.remove(omitted_index);
+        let partial = statement.clone().with_founder_transfers(transfers).verify(&DirectVerifier).unwrap();
+        let options = PayoutOptions { is_final: true, ..PayoutOptions::default() };
+        let batch = scenario.journal.plan_batch(&settle(vec![partial], &terms), &terms, &options).unwrap().unwrap();
+        let members = batch.lines.iter().filter(|line| line.payee.kind == PayeeKind::Member);
+        assert_eq!(members.map(|line| line.paid_before).sum::<i128>(), 1200, "omitted_index {omitted_index}");
+    }
+}
