@@ -355,20 +355,30 @@ fn dissolution_follows_the_expenses_that_a_neighbor_outside_the_quorum_holds() {
 /// Bug 3221. Eve reads her debts while Ben's expenses are unordered, before and after her `Leave`.
 #[test]
 fn reading_debts_neither_delays_a_leave_nor_undoes_it() {
-    let mut world = form_kitty(5);
-    let mut phases = Vec::new();
-    for step in 0..1000 {
-        if step % 5 == 0 {
-            world.submit_split(BEN, KITTY, &format!("meal{step}"), 2, &[ANN, BEN]);
+    for (interval_ms, is_reading) in [(5, false), (20, false), (5, true), (20, true), (50, true)] {
+        let mut world = form_kitty(5);
+        let mut step_count = 0;
+        while world.run_on_group(EVE, KITTY, Group::get_status).phase != Phase::Left {
+            assert!(step_count * interval_ms < 10_000, "Eve has not left, with an expense every {interval_ms} ms");
+            let author = [BEN, CLEO, DEV][step_count as usize % 3];
+            world.submit_split(author, KITTY, &format!("meal{step_count}"), 2, &[ANN, author]);
+            if step_count == 20 {
+                world.run_on_group(EVE, KITTY, Group::leave);
+            }
+            world.advance_time(Duration::from_millis(interval_ms));
+            if is_reading {
+                world.read_debts(EVE, KITTY);
+            }
+            step_count += 1;
         }
-        if step == 50 {
-            world.run_on_group(EVE, KITTY, Group::leave);
-        }
-        world.advance_time(Duration::from_millis(20));
+        world.set_partition(&[EVE], Some(1));
         world.read_debts(EVE, KITTY);
-        phases.push(world.run_on_group(EVE, KITTY, Group::get_status).phase);
+        world.advance_time(EXCHANGE_TIME);
+        world.stop_device(world.users[EVE].device);
+        world.start_device(world.users[EVE].device, None);
+        world.advance_time(EXCHANGE_TIME);
+        assert_eq!(world.run_on_group(EVE, KITTY, Group::get_status).phase, Phase::Left, "{interval_ms} ms");
     }
-    assert_eq!(phases[500..].iter().find(|&&phase| phase != Phase::Left), None);
 }
 
 /// Without a quorum, Ann restores a backup beside Ben, who holds three of her expenses, and records a fourth.
