@@ -41,6 +41,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Latency under churn](peak-latency.md)
 - [From a join or wake to the first final payment](arrivals.md)
 - [The backlog after a heal or a mass return](backlog-after-outages.md)
+- [Where the time of a return goes](traces-of-returns.md)
 - [What a quiet group costs](quiet-groups.md)
 - [Refusing submissions under overload](overload.md)
 - [Voters that are short of CPU](cpu-shortage.md)
@@ -119,6 +120,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [Checks of the fixes to version 5](review-of-fixes-to-version-5.md)
 - [Review of the site harness's corrections](review-of-the-site-harness.md)
+- [Review of the tests that the flood and lateness work changed](review-of-flood-and-lateness-tests.md)
 - [One driver for processes and simulation](simulator.md)
 - [Simulating whole devices](device-simulation.md)
 - [The random campaign](campaign.md)
