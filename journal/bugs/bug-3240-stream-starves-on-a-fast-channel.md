@@ -11,7 +11,7 @@
   4. [Bug 3241](bug-3241-longest-order-waits-behind-new-ones.md) starves the first returners.
   5. With a faster stream, 86 of 145 installed checkpoints were replaced before their member was level. The share did not rise with the checkpoint's age. That was not traced.
 - **Failed attempts.** They are in [the traces of returns](../traces-of-returns.md#a-faster-stream-on-a-fast-channel).
-- **Status.** Open, without a test. This scenario shows it with seeds 1 and 2:
+- **Status.** Open. `paused_members_catch_up_within_4_s_on_a_fast_lossy_channel` is expected to fail. It runs this scenario:
 
 ```toml
 name = "fast_channel_pauses"
