@@ -7,3 +7,4 @@
   not read ([2502](bug-2502-lateness-counts-as-loss.md)).
 - **Fix.** Those of the three bugs. [The read horizon](../read-horizon.md) has the measurements on one channel.
 - **Test.** `latency_recovers_within_20_s_of_a_cpu_shortage` in `lateness.rs`.
+- **What remains.** At full size the p99 is 4.5 s, and 80 payments did not become final in groups with a quorum. [The run](../where-the-time-goes.md#why-the-last-were-last) has the leads. No test shows that.
