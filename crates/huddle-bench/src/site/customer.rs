@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use super::journal::{FinalEntry, Observation, Record};
 use super::result::CustomerResult;
 use super::shard::Shard;
-use super::submission::submit_payment;
+use super::submission::{describe_state, submit_payment};
 
 /// Settlement gets the receipt of one in this many purchases.
 const RECEIPT_STRIDE: usize = 10;
@@ -107,6 +107,8 @@ impl Customer {
             let latency_ms = (transfer.time_s >= self.shard.started_s).then_some(latency_ms);
             let entry = FinalEntry { position, balance_change, transfer: Some(index), latency_ms };
             self.record_observation(group, Observation::Final(entry));
+        } else {
+            self.record_observation(group, Observation::LastState(index, describe_state(view)));
         }
     }
 

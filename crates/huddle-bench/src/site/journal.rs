@@ -37,6 +37,8 @@ pub(super) enum Observation {
     Refused(usize, String),
     /// The node acknowledged the transfer with this index, this many milliseconds after its scheduled time.
     Accepted(usize, u32),
+    /// At the end of the run, the node gave this [description](super::submission::describe_state) of the transfer with this index.
+    LastState(usize, String),
     /// The node reported itself as a current member at this time.
     Joined(f64),
     /// The node reported the group's dissolution at this time.

@@ -162,14 +162,7 @@ impl SiteReport {
             let results = members.get(&group.index).map_or(&[][..], Vec::as_slice);
             let is_customer = |result: &&MemberResult| plan.groups[group.index].customers.contains(&result.device);
             for result in results {
-                let describe = |index| {
-                    let state = match result.unacknowledged_transfers.get(index) {
-                        None => "accepted and never final".to_owned(),
-                        Some(None) => "unanswered".to_owned(),
-                        Some(Some(code)) => format!("refused as {code}"),
-                    };
-                    format!("{state}: group {}, device {}: transfer {index}", group.index, result.device)
-                };
+                let describe = |&index| result.describe_unfinished_transfer(index);
                 self.unfinished_transfers.extend(result.unfinished_transfers.iter().map(describe));
                 evidence.files.extend(result.audit.as_ref().and_then(|audit| audit.statement.clone()));
             }

@@ -143,6 +143,9 @@ pub(super) struct MemberResult {
     pub unfinished_transfers: Vec<usize>,
     /// Those of them that it never acknowledged, each with the code of its refusal if the node answered.
     pub unacknowledged_transfers: BTreeMap<usize, Option<String>>,
+    /// The node's last description of those that it holds.
+    #[serde(default)]
+    pub last_states: BTreeMap<usize, String>,
     /// The sum of the balance changes of all entries that it reported final.
     pub balance: i64,
     pub samples: Vec<Sample>,
@@ -152,6 +155,21 @@ pub(super) struct MemberResult {
 }
 
 impl MemberResult {
+    /// Says how the unfinished transfer `index` ended.
+    pub fn describe_unfinished_transfer(&self, index: usize) -> String {
+        let state = match self.unacknowledged_transfers.get(&index) {
+            None => {
+                format!(
+                    "accepted and never final ({})",
+                    self.last_states.get(&index).map_or("not read", String::as_str)
+                )
+            }
+            Some(None) => "unanswered".to_owned(),
+            Some(Some(code)) => format!("refused as {code}"),
+        };
+        format!("{state}: group {}, device {}: transfer {index}", self.group, self.device)
+    }
+
     /// Returns whether each transfer that it submitted is final or was refused.
     pub fn has_all_outcomes(&self) -> bool {
         self.unfinished_transfers.iter().all(|index| matches!(self.unacknowledged_transfers.get(index), Some(Some(_))))
@@ -188,7 +206,7 @@ pub(super) struct Audit {
     pub has_gap: bool,
     /// When its shard last started. A transfer that fell due earlier has no latency at this member unless it was reported.
     pub observed_since_s: f64,
-    /// The statement file, from one member of each group.
+    /// The statement file, from each till of a stall, and from one member of another group.
     pub statement: Option<String>,
     /// Why the member, which was asked for a statement, returned none.
     pub export_error: Option<String>,
@@ -201,6 +219,7 @@ pub(super) struct MemberHistory {
     submitted: BTreeSet<usize>,
     /// The code of each refusal, by transfer.
     refusals: BTreeMap<usize, String>,
+    last_states: BTreeMap<usize, String>,
     /// The latency of each acknowledgement in milliseconds, by transfer.
     accepted: BTreeMap<usize, u32>,
     pub joined_s: Option<f64>,
@@ -270,6 +289,7 @@ impl MemberHistory {
             rejected_count: self.submitted.iter().filter(is_rejected).count(),
             unacknowledged_transfers: unacknowledged.map(|index| (index, self.refusals.get(&index).cloned())).collect(),
             unfinished_transfers: self.list_pending_transfers().collect(),
+            last_states: self.last_states.clone(),
             balance: self.entries.values().map(|entry| entry.balance_change).sum(),
             samples: samples.filter(|sample| sample.0.is_multiple_of(stride)).collect(),
             audit,
@@ -281,6 +301,7 @@ impl MemberHistory {
         match observation {
             Observation::Submitted(index) => _ = self.submitted.insert(index),
             Observation::Refused(index, code) => _ = self.refusals.insert(index, code),
+            Observation::LastState(index, state) => _ = self.last_states.insert(index, state),
             Observation::Accepted(index, latency_ms) => _ = self.accepted.entry(index).or_insert(latency_ms),
             Observation::Joined(time_s) => _ = self.joined_s.get_or_insert(time_s),
             Observation::Dissolved(time_s) => _ = self.dissolved_s.get_or_insert(time_s),

@@ -13,7 +13,7 @@ use super::journal::{FinalEntry, Observation, Record};
 use super::plan::{GroupKind, Membership};
 use super::result::Audit;
 use super::shard::{LocalGroup, Shard};
-use super::submission::{RETRY_INTERVAL, retry_call, submit_payment};
+use super::submission::{RETRY_INTERVAL, describe_state, retry_call, submit_payment};
 
 /// An entry that the node's history holds must reach an open stream within this time.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
@@ -76,7 +76,8 @@ impl Session {
             let Membership { group, device, .. } = self.member;
             let (is_accepted, _) =
                 self.shard.journal.read_history(group, device, |history| history.find_transfer(index));
-            if submission.is_ok() {
+            if let Ok(view) = &submission {
+                self.record_observation(Observation::LastState(index, describe_state(view)));
                 let latency_ms = self.shard.measure_latency_ms(self.get_group().schedule.transfers[index].time_s);
                 self.record_observation(Observation::Accepted(index, latency_ms));
             } else if is_accepted && submission.is_err_and(|error| error.get_code() == "unknown_submission") {
@@ -94,8 +95,7 @@ impl Session {
             has_gap: status.missing_entry_count > 0,
             observed_since_s: self.shard.started_s,
             export_error: export.as_ref().and_then(|result| Some(result.as_ref().err()?.to_string())),
-            // The copies of the other tills would only enlarge the result.
-            statement: export.and_then(Result::ok).filter(|_| !is_stall || self.is_founder()),
+            statement: export.and_then(Result::ok),
             violations,
         })
     }

@@ -4,6 +4,8 @@
 
 use std::time::{Duration, Instant};
 
+use huddle_engine::SubmissionView;
+
 use super::journal::Observation;
 
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -20,6 +22,13 @@ pub(super) async fn retry_call<T, F: Future<Output = huddle_api::Result<T>>>(cal
     while call().await.map(drop).is_err_and(|error| can_succeed_later(&error)) {
         tokio::time::sleep(RETRY_INTERVAL).await;
     }
+}
+
+/// Returns the state of a payment, and the node's reason for it.
+pub(super) fn describe_state(view: &SubmissionView) -> String {
+    let state = if view.is_withdrawn { "Withdrawn".to_owned() } else { format!("{:?}", view.state) };
+    let reason = view.reason.clone().or_else(|| Some(format!("{:?}", view.waiting_for.as_ref()?)));
+    format!("{state}, {}", reason.as_deref().unwrap_or("no reason"))
 }
 
 /// Submits payment `index` with `call`. It counts as refused only if the node refused every call.

@@ -186,7 +186,12 @@ fn stalls_settle_with_what_their_customers_saw_and_an_unfinished_purchase_is_rep
         (format!("/members/{customer}/balance"), json!(-1), 1, "and its vendor is paid"),
         (format!("/members/{customer}/balance"), json!(-1), 1, "and its leftover is"),
         (format!("/members/{customer}/samples/0/1"), json!(999), 1, "P2: transfer"),
-        (format!("/members/{customer}/unfinished_transfers"), json!([7]), 0, "accepted and never final: group"),
+        (
+            format!("/members/{customer}/unfinished_transfers"),
+            json!([7]),
+            0,
+            "accepted and never final (not read): group",
+        ),
         (format!("/members/{staff}/audit/export_error"), json!("x"), 1, "this till exported no statement: x"),
         (format!("/members/{staff}/audit"), Value::Null, 1, "this till exported no statement: its audit failed"),
         ("/customers/0/remaining".to_owned(), json!(1), 1, "and can spend 1"),
@@ -195,4 +200,35 @@ fn stalls_settle_with_what_their_customers_saw_and_an_unfinished_purchase_is_rep
         let (exit_code, text) = merge_altered_result(directory, &pointer, value);
         assert!(exit_code == Some(expected_exit_code) && text.contains(expected_text), "{pointer}: {text}");
     }
+}
+
+/// Bug 3162. Each shard has two of the four tills, and only one has the founder.
+#[test]
+fn stall_counts_as_closed_without_the_result_of_its_founder() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO
+        .replace("group_count = 2", "group_count = 2\nstall_ratio = 0.5\nfour_till_ratio = 1\npurchases_per_s = 1")
+        .replace("second_group_ratio = 0.4", "transient_group_ratio = 0");
+    wait_for_shards(start_shards(directory.path(), &scenario));
+    for path in ["results/0.shard.json.gz", "results/1.shard.json.gz"] {
+        let (exit_code, text) = merge_results(directory.path(), &[path]);
+        let stalls = text.lines().find(|line| line.contains("stall groups: count=1 "));
+        assert!(exit_code == Some(0) && stalls.is_some_and(|line| line.contains(" closed=1 ")), "{path}: {text}");
+    }
+}
+
+/// Bug 3500. No frame arrives, so no purchase is signed.
+#[test]
+fn unfinished_purchase_is_reported_with_its_last_state() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = SCENARIO
+        .replace("group_count = 2", "group_count = 2\nstall_ratio = 0.5\nfour_till_ratio = 0\npurchases_per_s = 2")
+        .replace("second_group_ratio = 0.4", "transient_group_ratio = 0\novertime_s = 1")
+        .replace("loss = 0.05", "loss = 1");
+    wait_for_shards(start_shards(directory.path(), &scenario));
+    let (exit_code, text) = merge_results(directory.path(), &["results"]);
+    assert!(
+        exit_code == Some(0) && text.contains("accepted and never final (Pending, no reason): group"),
+        "{text}"
+    );
 }
