@@ -227,8 +227,5 @@ fn unfinished_purchase_is_reported_with_its_last_state() {
         .replace("loss = 0.05", "loss = 1");
     wait_for_shards(start_shards(directory.path(), &scenario));
     let (exit_code, text) = merge_results(directory.path(), &["results"]);
-    assert!(
-        exit_code == Some(0) && text.contains("accepted and never final (Pending, no reason): group"),
-        "{text}"
-    );
+    assert!(exit_code == Some(0) && text.contains("accepted and never final (Pending, no reason): group"), "{text}");
 }

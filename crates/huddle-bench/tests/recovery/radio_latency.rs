@@ -23,6 +23,6 @@ fn group_behind_a_slow_access_point_stays_fast_while_members_return() {
 /// Bug 2506. Real nodes read their sockets in such batches.
 #[test]
 fn batches_of_datagrams_do_not_slow_a_contended_channel() {
-    let settings = ["seed=8820001", "duration_s=20", "group.poll_interval_ms=60"];
+    let settings = ["seed=8820001", "duration_s=20", "group.poll_interval_ms=60", "limits.latency_ms.p99=1500"];
     assert_limits_hold(include_str!("../../../../scenarios/contention.toml"), &settings);
 }
