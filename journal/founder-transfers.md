@@ -32,6 +32,19 @@ and none had defined the amount that members owe. [The advance](../docs/protocol
 `takings_model.rs` runs random top-ups, payments, sales, refunds and batches against a model that reads no statement, and takes the advance from the fall of the takings. The first version
 fails it with and without the list. Its seed 1712 found a fault in the new code: the advance against a batch of release 0.5 was ignored if the founder had nothing left. Both modes now pass 10,000 seeds.
 
+## Without the list
+
+The totals give the advance exactly, and only a lower bound on each member's share. The rest was paid, and shown as the founder's overpayment (2741).
+
+| Option | Result |
+| --- | --- |
+| Refuse the final batch | One stall would stop everybody's payout. |
+| Reserve the rest once, from the members that have gained | If the guess is wrong, the real recipient is paid, and a later list releases the bystander too. |
+| **Reserve it from every member, up to all that it has received** | Chosen. Unlike 2810, nobody bears it: a later batch with the list pays it. |
+
+The model now requires that members' unpaid balances cover the advance, both before and after a second final batch with the list. Its seed 208 then found another wrong amount:
+a founder with its own top-ups got takings as unspent top-ups, without commission, because the estimate of its spending was too low. That commission is reserved too.
+
 ## Cost
 
 An export of such a stall reads its log backwards until the founder's transfers sum to that total. If one is no refund, it reads the whole log, and lists up to 4,096 transfers of other accounts.

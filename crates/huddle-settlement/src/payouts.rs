@@ -97,12 +97,21 @@ pub struct PayoutLine {
     pub commission: i128,
     /// What the earlier batches paid of this value, in this line or in another.
     pub paid_before: i128,
+    /// By stall, the part of a member's balance that may be that stall's takings, and so be paid already or bear a commission.
+    /// A batch whose files list the stall's transfers decides it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub reserved: BTreeMap<GroupId, i128>,
 }
 
 impl PayoutLine {
     /// Returns what this batch pays.
     pub fn compute_payment(&self) -> i128 {
-        (self.owed - self.commission - self.paid_before).max(0)
+        (self.owed - self.commission - self.paid_before - self.sum_reserved()).max(0)
+    }
+
+    /// Returns the sum of `reserved`.
+    pub fn sum_reserved(&self) -> i128 {
+        self.reserved.values().sum()
     }
 
     /// Returns what the earlier batches paid beyond the present entitlement. Later takings offset it.
@@ -168,10 +177,10 @@ impl PayoutBatch {
     /// Returns whether this batch pays and records nothing beyond `last`, except for `own_rates`.
     fn is_covered_by(&self, last: &Self) -> bool {
         let sum_entitlements = |batch: &Self| {
-            let mut totals: BTreeMap<Payee, (i128, i128)> = BTreeMap::new();
+            let mut totals: BTreeMap<Payee, (i128, i128, i128)> = BTreeMap::new();
             for line in &batch.lines {
-                let (owed, commission) = totals.entry(Payee { group: None, ..line.payee.clone() }).or_default();
-                (*owed, *commission) = (*owed + line.owed, *commission + line.commission);
+                let total = totals.entry(Payee { group: None, ..line.payee.clone() }).or_default();
+                *total = (total.0 + line.owed, total.1 + line.commission, total.2 + line.sum_reserved());
             }
             totals
         };
@@ -284,7 +293,7 @@ impl PayoutJournal {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
             let commission = if is_takings { get_rate(&payee).compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
-            lines.push(PayoutLine { payee, name, owed, commission, paid_before });
+            lines.push(PayoutLine { payee, name, owed, commission, paid_before, reserved: BTreeMap::new() });
         }
         offset_overpayments(&mut lines, terms);
         offset_spent_takings(&mut lines, &self.batches, settlement, terms, get_rate);

@@ -5,7 +5,11 @@
 //!
 //! **Invariant: members together bear the advance and nothing else, and each bears only net value that has reached it from the
 //! founder since that batch.** A refund of a sale that the batch paid is no part of the advance, so it stays the founder's
-//! overpayment. Files without the list of transfers give lower bounds for both amounts.
+//! overpayment.
+//!
+//! **Invariant: no member is paid value that may be part of the advance.** Files without the list of transfers give only
+//! bounds. A member then bears its lower bound, and the rest is reserved from each member that it can have reached. So is
+//! the commission on what is paid as the founder's own unspent top-ups, and may be takings.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,12 +39,20 @@ pub(crate) fn list_transfer_totals(settlement: &Settlement, terms: &Terms) -> BT
     open_groups.map(|(group, ..)| (group.group, build_totals(group))).collect()
 }
 
-/// Returns the advance of the founder of `group` since `batch`, and the flows of that period.
-fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch) -> Option<(i128, NetFlows)> {
+/// Returns the lower and the upper bound of the advance of the founder of `group` since `batch`, and the flows of that period.
+fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch) -> Option<([i128; 2], NetFlows)> {
     let (start, totals) = (*batch.log_lengths.get(&group.group)?, batch.transfer_totals.get(&group.group));
     let flows = group.history.compute_flows(start, totals.and_then(|totals| totals.members.as_ref()));
     let own_funds = group.find_account(FOUNDER)?.deposited - totals.map_or(0, |totals| totals.spent_deposits);
-    Some((flows.founder_outflow - group.history.sum_sales_since(start) - own_funds, flows))
+    let inflow = group.history.sum_sales_since(start) + own_funds;
+    Some(([flows.founder_outflow, flows.max_founder_outflow].map(|outflow| outflow - inflow), flows))
+}
+
+/// Returns the part of its own top-ups that the founder of `group` may have spent, beyond the part that counts as spent.
+fn compute_doubtful_deposits(group: &GroupSettlement) -> i128 {
+    let Some(founder) = group.find_account(FOUNDER) else { return 0 };
+    let max_spending = group.history.get_max_founder_spending().min(founder.spent.into());
+    (max_spending.min(founder.deposited) - group.compute_spent_deposits()).max(0)
 }
 
 /// Finds the account nearest to the founder that `can_bear` anything. Returns it, and the edges to it as payer and index.
@@ -62,7 +74,8 @@ fn find_path(flows: &NetFlows, can_bear: impl Fn(AccountId) -> bool) -> Option<(
     None
 }
 
-/// Counts each founder's advance as paid to the members that got it. `lines` are sorted by payee, and follow `batches`.
+/// Counts each founder's advance as paid to the members that got it, and reserves what they may have got. `lines` are sorted
+/// by payee, and follow `batches`.
 pub(crate) fn offset_spent_takings(
     lines: &mut [PayoutLine],
     batches: &[PayoutBatch],
@@ -70,7 +83,8 @@ pub(crate) fn offset_spent_takings(
     terms: &Terms,
     get_rate: impl Fn(&Payee) -> CommissionRate,
 ) {
-    for (group, founder, _) in settlement.iter_registered_takings(terms) {
+    let mut reservations = Vec::new();
+    for (group, founder, takings) in settlement.iter_registered_takings(terms) {
         let build_payee = |kind, key, id| Payee { kind, key, currency: group.currency.clone(), group: id };
         let find_line = |lines: &[PayoutLine], kind, key, id| {
             let payee = build_payee(kind, key, id);
@@ -80,6 +94,10 @@ pub(crate) fn offset_spent_takings(
             let index = find_line(lines, PayeeKind::Member, group.find_account(id)?.key, None);
             index.filter(|&index| lines[index].compute_payment() > 0)
         };
+        let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
+        let commission = rate.compute_commission(takings + compute_doubtful_deposits(group));
+        let amount = commission - rate.compute_commission(takings);
+        reservations.extend(find_member(lines, FOUNDER).map(|target| (target, group.group, amount)));
         // Release 0.5 paid the takings in a line without a group.
         let find_takings =
             |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
@@ -88,11 +106,11 @@ pub(crate) fn offset_spent_takings(
             Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?.owed))
         });
         let (Some((batch, paid_takings)), sources) = (last_payment, find_takings(lines)) else { continue };
-        let Some((advance, mut flows)) = compute_advance(group, batch) else { continue };
+        let Some((advances, mut flows)) = compute_advance(group, batch) else { continue };
         // The founder was not paid the commission on the advance.
-        let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
         let deduct_commission = |takings| takings - rate.compute_commission(takings);
-        let mut remainder = deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0));
+        let [mut remainder, mut max_remainder] = advances
+            .map(|advance| deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0)));
         // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
         while remainder > 0
             && let Some(source) = sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
@@ -105,9 +123,19 @@ pub(crate) fn offset_spent_takings(
             for (payer, index) in path {
                 flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
             }
-            remainder -= amount;
+            (remainder, max_remainder) = (remainder - amount, max_remainder - amount);
             lines[source].paid_before -= amount;
             lines[target].paid_before += amount;
         }
+        let overpayment: i128 = sources.into_iter().flatten().map(|index| lines[index].compute_overpayment()).sum();
+        for (member, receipts) in flows.max_receipts {
+            let amount = receipts.min(max_remainder).min(overpayment);
+            reservations.extend(find_member(lines, member).map(|target| (target, group.group, amount)));
+        }
+    }
+    // A reservation must not hide a balance from another stall's proven advance.
+    for (target, group, amount) in reservations {
+        let amount = amount.min(lines[target].compute_payment());
+        lines[target].reserved.extend((amount > 0).then_some((group, amount)));
     }
 }

@@ -17,6 +17,10 @@ pub struct StallHistory {
     members: Option<Vec<MemberTotals>>,
     /// The position of each applied sale request, and its amount less its refunds.
     sales: Vec<(Position, i128)>,
+    /// All that each member has ever received, with refunds.
+    receipts: Vec<(AccountId, i128)>,
+    /// An upper bound on the founder's payments to members, without its refunds.
+    max_founder_payments: i128,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -49,6 +53,10 @@ pub(crate) struct NetFlows {
     pub founder_outflow: i128,
     /// By payer, each payee with a positive net amount. The latest payee is first.
     pub by_payer: BTreeMap<AccountId, Vec<(AccountId, i128)>>,
+    /// An upper bound on `founder_outflow`.
+    pub max_founder_outflow: i128,
+    /// An upper bound on what has reached each member, if `by_payer` is only a lower bound.
+    pub max_receipts: Vec<(AccountId, i128)>,
 }
 
 impl StallHistory {
@@ -83,10 +91,18 @@ impl StallHistory {
             let amount: i128 = sale.draws.iter().map(|draw| i128::from(draw.amount)).sum();
             (sale.position, amount - i128::from(index.get_refunded_total(sale.position)))
         });
+        let sum_receipts = |account: &Account| account.get_net_transfers() + i128::from(account.spent_total);
+        let sum_refunds = |account: &Account| account.refunds.values().map(|&amount| i128::from(amount)).sum::<i128>();
+        let (founders, others): (Vec<&Account>, _) = accounts.iter().partition(|account| account.id == FOUNDER);
+        let received_total = others.iter().map(|account| sum_receipts(account) - sum_refunds(account)).sum();
+        let spent_total: i128 = founders.iter().map(|founder| i128::from(founder.spent_total)).sum();
+        let is_complete = statement.get_missing_account_count() == 0;
         Self {
+            receipts: others.iter().map(|account| (account.id, sum_receipts(account))).collect(),
+            max_founder_payments: if is_complete { spent_total.min(received_total) } else { spent_total },
             has_all_transfers: accounts.iter().all(is_listed),
             founder_spending: accounts.iter().find(|each| each.id == FOUNDER && is_listed(each)).map(sum_spending),
-            members: members.collect::<Option<_>>().filter(|_| statement.get_missing_account_count() == 0),
+            members: members.collect::<Option<_>>().filter(|_| is_complete),
             sales: sales.collect(),
             transfers,
         }
@@ -95,6 +111,11 @@ impl StallHistory {
     /// Returns the founder's payments less their refunds, if the files list them all.
     pub(crate) fn get_founder_spending(&self) -> Option<i128> {
         self.founder_spending
+    }
+
+    /// Returns an upper bound on [`Self::get_founder_spending`].
+    pub(crate) fn get_max_founder_spending(&self) -> i128 {
+        self.founder_spending.unwrap_or(self.max_founder_payments)
     }
 
     /// Returns the sum of the sale requests from `start` on, less their refunds.
@@ -108,13 +129,21 @@ impl StallHistory {
         Some(totals.filter(|&(_, total)| total != 0).collect())
     }
 
-    /// Returns the flows from `start` on. Without all transfers they are lower bounds from `start_totals`, or empty.
+    /// Returns the flows from `start` on. Without all transfers they are bounds, which `start_totals` narrows.
     pub(crate) fn compute_flows(&self, start: Position, start_totals: Option<&BTreeMap<PublicKey, i128>>) -> NetFlows {
-        match (&self.members, start_totals) {
-            _ if self.has_all_transfers => self.sum_transfers(start),
+        let flows = match (&self.members, start_totals) {
+            _ if self.has_all_transfers => return self.sum_transfers(start),
             (Some(members), Some(start_totals)) => estimate_flows(members, start, start_totals),
-            _ => NetFlows::default(),
-        }
+            _ => NetFlows { max_founder_outflow: self.compute_max_payments(start), ..NetFlows::default() },
+        };
+        NetFlows { max_receipts: self.receipts.clone(), ..flows }
+    }
+
+    /// Returns an upper bound on the founder's payments from `start` on.
+    fn compute_max_payments(&self, start: Position) -> i128 {
+        let transfers = self.transfers.range(start..).map(|(_, transfer)| transfer);
+        let payments = transfers.filter(|each| each.signer == FOUNDER && each.refunded_position.is_none());
+        self.founder_spending.map_or(self.max_founder_payments, |_| payments.map(|each| i128::from(each.amount)).sum())
     }
 
     fn sum_transfers(&self, start: Position) -> NetFlows {
@@ -139,7 +168,7 @@ impl StallHistory {
                 flows.by_payer.entry(payer).or_default().push((payee, net_amount));
             }
         }
-        flows
+        NetFlows { max_founder_outflow: flows.founder_outflow, ..flows }
     }
 }
 
@@ -149,5 +178,6 @@ fn estimate_flows(members: &[MemberTotals], start: Position, start_totals: &BTre
     let loss_total: i128 = members.iter().map(|each| (-compute_gain(each)).max(0)).sum();
     let payees =
         members.iter().map(|each| (each.id, compute_gain(each) - loss_total)).filter(|&(_, amount)| amount > 0);
-    NetFlows { founder_outflow: members.iter().map(compute_gain).sum(), by_payer: [(FOUNDER, payees.collect())].into() }
+    let (founder_outflow, by_payer) = (members.iter().map(compute_gain).sum(), [(FOUNDER, payees.collect())].into());
+    NetFlows { founder_outflow, by_payer, max_founder_outflow: founder_outflow, max_receipts: Vec::new() }
 }

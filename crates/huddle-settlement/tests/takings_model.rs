@@ -4,6 +4,7 @@
 //! - The founder's payments, less their refunds, use its top-ups first. The rest of its balance is the takings.
 //! - The *advance* is the fall of the takings since the last paying batch, apart from the refunds of that batch's sales.
 //! - Members together bear exactly the advance, and each bears only value that has reached it from the founder.
+//! - What the files cannot attribute is reserved, and a later batch with the list of transfers pays the rest of it.
 
 use std::collections::BTreeMap;
 
@@ -158,6 +159,19 @@ impl Scenario {
         self.paid_totals.get(&derive_key(to_account(index)).get_public_key()).copied().unwrap_or(0)
     }
 
+    fn get_reserved_total(&self, index: usize) -> i128 {
+        let key = derive_key(to_account(index)).get_public_key();
+        let lines = self.journal.batches().last().into_iter().flat_map(|batch| &batch.lines);
+        lines.filter(|line| line.payee.key == key).map(|line| line.sum_reserved()).sum()
+    }
+
+    /// Returns the part of each member's balance that no batch has paid.
+    fn list_unpaid_amounts(&self) -> [i128; ACCOUNT_COUNT] {
+        std::array::from_fn(
+            |index| if index == 0 { 0 } else { self.model.balances[index] - self.get_paid_total(index) },
+        )
+    }
+
     fn run_batch(&mut self, is_final: bool) {
         let (issuer, group) = (Some(derive_operator_key().get_public_key()), *self.stall.ledger.group());
         let terms = Terms { issuer, registered_groups: [group].into(), ..Terms::default() };
@@ -256,14 +270,13 @@ impl Scenario {
         let advance = (model.paid_takings - model.refunded_paid_takings - takings).max(0);
         let expected_total =
             (paid - model.deduct_commission(model.paid_takings - advance)).min((paid - entitlement).max(0));
-        let borne: [i128; ACCOUNT_COUNT] =
-            std::array::from_fn(
-                |index| if index == 0 { 0 } else { model.balances[index] - self.get_paid_total(index) },
-            );
+        let unpaid = self.list_unpaid_amounts();
+        let borne: [i128; ACCOUNT_COUNT] = std::array::from_fn(|index| unpaid[index] - self.get_reserved_total(index));
         let borne_total: i128 = borne.iter().sum();
         if self.has_transfer_list {
             assert_eq!(self.get_paid_total(0), paid.max(entitlement), "the founder's payments; {context}");
             assert_eq!(borne_total, expected_total, "members bear {borne:?}; {context}");
+            assert_eq!(unpaid, borne, "value is reserved although the files list the transfers; {context}");
         } else if model.founder_top_ups == 0 {
             assert_eq!(self.get_paid_total(0), paid.max(entitlement), "the founder's payments; {context}");
             assert!(borne_total <= expected_total, "members bear {borne:?} of {expected_total}; {context}");
@@ -273,6 +286,21 @@ impl Scenario {
             let is_source = |&payer: &usize| payer == 0 || !self.has_transfer_list || self.get_paid_total(payer) == 0;
             let limit = (0..ACCOUNT_COUNT).filter(is_source).map(|payer| model.compute_net_flow(payer, payee)).sum();
             assert!((0..=limit).contains(&borne[payee]), "account {payee} bears {borne:?}, above {limit}; {context}");
+        }
+        if !self.has_transfer_list {
+            let founder_excess = self.get_paid_total(0) - entitlement;
+            let assert_no_second_payment = |unpaid: [i128; ACCOUNT_COUNT]| {
+                let unpaid_total: i128 = unpaid.iter().sum();
+                assert!(
+                    unpaid_total >= expected_total.min(founder_excess),
+                    "{unpaid:?} of {expected_total}; {context}"
+                );
+            };
+            assert_no_second_payment(unpaid);
+            self.has_transfer_list = true;
+            self.run_batch(true);
+            assert_no_second_payment(self.list_unpaid_amounts());
+            assert!((0..ACCOUNT_COUNT).all(|index| self.get_reserved_total(index) == 0), "{context}");
         }
         borne
     }

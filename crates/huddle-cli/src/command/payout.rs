@@ -151,13 +151,14 @@ impl PayoutCommand {
                 group.name, group.group
             )
         });
+        let notices = report.list_notices().into_iter().chain(deferrals).chain(describe_offsets(&journal));
         let view = BatchView {
             id: batch.compute_id(),
             number,
             is_new,
             path: get_batch_path(directory, number, "csv").display().to_string(),
             lines: batch.lines.iter().map(build_view).collect(),
-            notices: report.list_notices().into_iter().chain(deferrals).chain(describe_offsets(&journal)).collect(),
+            notices: notices.chain(batch.lines.iter().flat_map(describe_reservations)).collect(),
         };
         context.output.print_value(&view, view.describe())
     }
@@ -180,6 +181,19 @@ fn describe_offsets(journal: &PayoutJournal) -> Vec<String> {
         format!("NOT PAID \"{name}\" ({key}): {amount} came from takings that a stall's founder was already paid, and now owes it")
     });
     notices.collect()
+}
+
+fn describe_reservations(line: &PayoutLine) -> impl Iterator<Item = String> {
+    line.reserved.iter().map(|(group, &amount)| {
+        format!(
+            "RESERVED \"{}\" ({}): {} is owed only if it did not come from the takings of stall {group}, and no statement \
+             lists that stall's transfers. Add one that this release has saved from a whole log, or decide it from `huddle export \
+             --all`",
+            line.name,
+            line.payee.key,
+            line.payee.currency.format_money(amount)
+        )
+    })
 }
 
 /// Returns the path at which the CSV file of batch `number` waits for its JSON file.
@@ -260,14 +274,17 @@ fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate
 
 fn encode_batch(batch: &PayoutBatch, columns: &InputColumns) -> Vec<u8> {
     let id = format!("{:.16}", batch.compute_id());
+    let has_reservation = batch.lines.iter().any(|line| !line.reserved.is_empty());
     let rows = batch.lines.iter().map(|line| {
-        let PayoutLine { payee, name, owed, commission, paid_before } = line;
+        let PayoutLine { payee, name, owed, commission, paid_before, .. } = line;
         let amounts = [line.compute_payment(), *owed, *commission, *paid_before, line.compute_overpayment()];
+        let amounts = amounts.into_iter().chain(has_reservation.then(|| line.sum_reserved()));
         let names = [format_code(&payee.kind), escape_text(name.as_str()), payee.key.to_string()];
         let cells = [format!("batch-{id}")].into_iter().chain(names).chain([payee.currency.code().to_owned()]);
         (payee.get_row_key(), cells.chain(amounts.map(|amount| payee.currency.format_amount(amount))).collect())
     });
     let header = ["batch", "kind", "name", "key", "currency", "pay", "owed", "commission", "paid_before", "overpaid"];
+    let header = Vec::from_iter(header.into_iter().chain(has_reservation.then_some("reserved")));
     let mut carried = columns.payees.clone();
     if batch.is_final {
         carried.add_columns(&columns.tickets);

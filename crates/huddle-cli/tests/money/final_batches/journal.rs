@@ -251,3 +251,31 @@ async fn spent_takings_are_paid_once_although_members_have_paid_each_other() {
     assert_eq!(event.sum_rows(|_| true), 12_000);
     assert_eq!([FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id))), [1500, 500, 0]);
 }
+
+/// Bug 2741.
+#[tokio::test]
+async fn spent_takings_are_reserved_until_a_statement_lists_the_transfers() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = take_top_up(&event);
+    event.save_answer("bar", &mut stall, FOUNDER);
+    event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    let [bystander, recipient] = [(); 2].map(|()| stall.join_by_invite());
+    stall.submit_operation(AccountId(1), Operation::new_transfer(bystander, 500)).unwrap();
+    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 500)).unwrap();
+    dissolve_stall(&mut stall);
+    let statement = stall.export_sales_statement(..).with_founder_transfers(Vec::new());
+    event.save_file("bar", event.build_answer(&stall, statement, FOUNDER));
+    let list_payments = || [FOUNDER, bystander, recipient].map(|id| event.sum_payments(get_key(id)));
+    let text = event.run_final_payout("--stalls stalls.csv").await.expect_text(0);
+    assert_eq!(list_payments(), [1500, 0, 0]);
+    for key in [bystander, recipient].map(get_key) {
+        assert!(
+            text.lines().any(|line| line.starts_with("RESERVED") && line.contains(&format!("{key}): 5.00"))),
+            "{text}"
+        );
+    }
+    event.save_answer("bar", &mut stall, FOUNDER);
+    assert!(!event.run_final_payout("--stalls stalls.csv").await.expect_text(0).contains("RESERVED"));
+    assert_eq!((list_payments(), event.sum_rows(|_| true)), ([1500, 500, 0], 12_000));
+}
