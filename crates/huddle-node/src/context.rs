@@ -12,6 +12,7 @@ use crate::device_store::DeviceStore;
 use crate::directory::{DataDirectory, StateDirectory};
 use crate::environment::Environment;
 use crate::group::Stalls;
+use crate::loopback::Loopback;
 use crate::ticket_file::TicketFile;
 use crate::transport::Transport;
 
@@ -61,6 +62,7 @@ pub(crate) struct Context {
     pub tickets: Arc<TicketFile>,
     pub stalls: Stalls,
     pub customer: Customer,
+    pub loopback: Loopback,
     pub transport: Arc<dyn Transport>,
     pub environment: Arc<dyn Environment>,
     /// Added to the environment's wall clock.
@@ -128,7 +130,9 @@ impl Context {
 
     /// Sends `transmit`. The protocol tolerates loss, so a failure is only counted.
     pub fn send_frame(&self, group_id: GroupId, transmit: &Transmit) {
-        self.record_transmission(transmit, || self.transport.send_frame(group_id, transmit));
+        if !self.loopback.push_answer(self, group_id, transmit) {
+            self.record_transmission(transmit, || self.transport.send_frame(group_id, transmit));
+        }
     }
 
     /// Runs `send`, which sends `transmit`, and counts its result and duration.

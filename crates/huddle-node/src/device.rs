@@ -102,6 +102,7 @@ impl Device {
             tickets,
             stalls: Default::default(),
             customer: Default::default(),
+            loopback: Default::default(),
             transport,
             environment,
             clock_offset_ms,
@@ -147,6 +148,10 @@ impl Device {
         self.find_repeated_orders(&groups);
         self.failover.advance_watches(self, frames);
         self.handle_collection_frames(frames);
+        self.handle_visit_frames(frames);
+    }
+
+    pub(crate) fn handle_visit_frames(&self, frames: &[Frame]) {
         for group_id in self.context.customer.handle_frames(&self.context, frames) {
             // Former staff have a store of a stall that they pay as customers.
             self.groups.read().get(&group_id).into_iter().for_each(Group::notify_watchers);
@@ -158,6 +163,7 @@ impl Device {
         let (environment, groups) = (&self.context.environment, self.list_responsive_groups());
         groups.iter().for_each(Group::handle_timeout);
         self.find_repeated_orders(&groups);
+        self.context.loopback.deliver_datagrams(self);
         self.context.customer.handle_timeout(&self.context);
         self.failover.advance_watches(self, &[]);
         if let Some(deadline) =

@@ -204,3 +204,28 @@ async fn barrier_of_one_of_four_voters_fetches_the_refund_of_its_purchase() {
     let balance = client.get_balance().await.unwrap();
     assert_eq!((balance.final_balance, balance.is_current), (2000, true));
 }
+
+/// Bug 3202.
+#[tokio::test]
+async fn sole_voter_gets_back_the_refunded_value_of_its_ticket_and_of_its_top_up() {
+    let festival = Festival::start().await;
+    let successor = festival.serve_new_customer("Cat", &festival.ticket["ticket"], "30").await;
+    let ticket_position = successor.run_line("purchases").await["purchases"][0]["position"].clone();
+    let status = successor.run_line("status").await;
+    let [group_id, key] = ["group_id", "key"].map(|field| status[field].as_str().unwrap());
+    let line = format!("issuer top-up 40 --group {group_id} --account {key} --key issuer.key");
+    successor.run_text(&["top-up", festival.operator.run_text(line).await.trim()]).await;
+    let top_up_position = successor.run_line(festival.format_purchase("30").await).await["position"].clone();
+    successor.run_line(format!("join {} --name Cat", festival.till.run_text(&["invite"]).await)).await;
+    festival.till.run_line("leave --timeout 80").await;
+    successor.wait_for_status(|status| status.voters == [status.key]).await;
+    let client = successor.connect_group().await;
+    let read_ticket_value = async || successor.run_line("ticket list").await[0]["remaining"].as_u64().unwrap();
+    let earlier_value = read_ticket_value().await;
+    successor.run_line(format!("refund {ticket_position} 7")).await;
+    successor.run_line(format!("refund {top_up_position} 10")).await;
+    successor.run_line("wake --timeout 20").await;
+    let balance = client.get_balance().await.unwrap();
+    assert_eq!((balance.final_balance, balance.is_current), (2000, true));
+    assert_eq!(read_ticket_value().await, earlier_value + 700);
+}

@@ -76,7 +76,8 @@ impl Group {
         }
         let mut visit = self.read_visit(|visit| Ok(visit.get_balance()))?;
         if self.is_in_every_quorum() {
-            (visit.is_current, visit.is_refreshing) = (self.is_visit_balance_confirmed()?, false);
+            visit.is_current |= self.is_visit_balance_confirmed()?;
+            visit.is_refreshing &= !has_ended;
         }
         Ok(Balance {
             final_balance: account.final_balance.saturating_add(visit.final_balance),

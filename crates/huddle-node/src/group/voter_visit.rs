@@ -1,6 +1,6 @@
 //! The earlier purchases of a customer that has become a voter of their stall.
 //!
-//! A voter does not answer its own queries, so its visit may never get a quorum's answer. **Its store has the refunds instead.**
+//! Its visit gets no answer from a stall that has closed, or whose other voters are absent. **Its store has the refunds too.**
 
 use huddle_engine::{EntryPage, PageQuery};
 use huddle_types::{Amount, Position};
@@ -15,7 +15,7 @@ impl Group {
         self.read(|engine, now| Ok(engine.get_status(now))).is_ok_and(|status| status.voters.contains(&status.key))
     }
 
-    /// Returns whether this device is a voter, and the others are too few to answer its visit.
+    /// Returns whether this device is a voter, and the others are fewer than a quorum.
     pub(super) fn is_in_every_quorum(&self) -> bool {
         let status = self.read(|engine, now| Ok(engine.get_status(now)));
         status.is_ok_and(|status| status.voters.contains(&status.key) && status.voters.len() <= status.quorum as usize)
