@@ -21,12 +21,11 @@ The device only polls a request that it has left or that has timed out. Once the
 | --- | --- |
 | B reuses A's offsets | That is a double-draw proof against an honest customer. |
 | Staff match ticket, amount and time | A second drink looks the same. |
-| A marker in the display name | It keeps the tag of B's id, but puts data into users' text. |
 | B signs A's tag | If one retry is rejected, the stall answers each later one with that rejection. |
-| **B signs A's tag with the last byte raised** | Chosen. No rule or format changes. |
+| B signs A's tag with the last byte raised | Built first. B then lacks the tag of its own id, so another device of the key paid that id again (2851). Two patches, a query before each retry and a prefix for generated ids, left a case. |
+| **A's tag at the end of B's name** | Chosen. We had rejected it because it puts data into users' text, but three readers strip it, and no rule or format changes. |
 
-B then lacks the tag of its own id. So a chosen id first asks the stall whether another device has paid it. A device with only the key that later repeats B's id gets
-`ambiguous_id`, because a failover stall reports an incomplete index. Other stalls do not, so a chosen id is not linked there (bug 2851). A member's entry has no free field, so a purchase under a `--with-ledger` code is never linked: as a retry it is
+A member's entry has no free field, so a purchase under a `--with-ledger` code is never linked: as a retry it is
 refused, and as a first attempt it is only withheld.
 
 ## Refunding

@@ -230,7 +230,7 @@ fn describe_purchase(genesis: &Genesis, terms: &SaleTerms) -> String {
     format!(
         "purchase of {amount} with reference {:?} from {keys} ({:?}) at {stall:?}",
         terms.memo.as_str(),
-        terms.name.as_str()
+        terms.get_customer_name().as_str()
     )
 }
 

@@ -253,7 +253,7 @@ impl AccountBuilder {
                     self.paid_total += i128::from(paid);
                 }
                 PaymentSource::TopUp { payee, series } => {
-                    let payee = self.credit_top_up(payee, &terms.name, grant.to_deposit_total(series));
+                    let payee = self.credit_top_up(payee, &terms.get_customer_name(), grant.to_deposit_total(series));
                     // Only two histories can spend more than a top-up's value, and the vendor bears that.
                     let (paid, id) = (paid.min(payee.balance.max(0) as Amount), payee.id);
                     payee.balance -= paid as Balance;

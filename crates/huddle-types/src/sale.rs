@@ -37,18 +37,34 @@ impl PurchaseTag {
         let signature = device_key.sign(&Hash::compute("huddle/purchase-tag-input", &id));
         Self(Hash::compute("huddle/purchase-tag", &signature).truncate())
     }
-
-    /// Returns the tag of the next attempt of the same order.
-    pub fn get_next_attempt(self) -> Self {
-        let [order @ .., attempt] = self.0;
-        Self(std::array::from_fn(|index| order.get(index).copied().unwrap_or(attempt.wrapping_add(1))))
-    }
 }
 
 /// Equal for the attempts of one order at the stalls of a vendor. It is the customer's claim, and proves nothing about what
 /// staff have served.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct OrderKey([u8; 7], Amount);
+pub struct OrderKey(PurchaseTag, Amount);
+
+/// Precedes the tag of the order's first attempt at the end of a retry's [`SaleTerms::name`].
+const RETRY_MARKER: &str = " retry:";
+
+impl OrderKey {
+    /// Returns the [`SaleTerms::name`] of a request by the customer `name`, which retries the order `retried` if that is `Some`.
+    /// A retry keeps the tag of its own id, by which every device of the key finds its result.
+    pub fn encode_name(retried: Option<Self>, name: &Name) -> Name {
+        let mut name = name.as_str();
+        while let Some((prefix, _)) = split_retry_name(name) {
+            name = prefix;
+        }
+        let suffix = retried.map(|Self(tag, _)| format!("{RETRY_MARKER}{tag}")).unwrap_or_default();
+        let prefix = &name[..name.floor_char_boundary(Name::MAX_LENGTH - suffix.len())];
+        format!("{prefix}{suffix}").parse().expect("both parts are valid, and fit")
+    }
+}
+
+fn split_retry_name(name: &str) -> Option<(&str, PurchaseTag)> {
+    let (prefix, tag) = name.rsplit_once(RETRY_MARKER)?;
+    Some((prefix, tag.parse().ok()?))
+}
 
 impl PurchaseId {
     /// Returns the id in `group` of the purchase with this `tag`, `amount` and `memo`.
@@ -175,7 +191,7 @@ pub struct SaleTerms {
     pub tag: PurchaseTag,
     /// The payer's note, or the reference of a price code.
     pub memo: Memo,
-    /// The customer's display name, which may be empty.
+    /// The result of [`OrderKey::encode_name`].
     pub name: Name,
     /// The last reading of the group's clock at which the purchase applies.
     pub deadline_s: u32,
@@ -219,8 +235,12 @@ impl SaleTerms {
 
     /// Returns what this request has in common with the other attempts of its order.
     pub fn get_order_key(&self) -> OrderKey {
-        let [order @ .., _] = self.tag.0;
-        OrderKey(order, self.get_amount())
+        OrderKey(split_retry_name(self.name.as_str()).map_or(self.tag, |(_, tag)| tag), self.get_amount())
+    }
+
+    /// Returns the customer's display name, which may be empty.
+    pub fn get_customer_name(&self) -> Name {
+        OrderKey::encode_name(None, &self.name)
     }
 
     /// Returns what refunds of `refunded` in total give back to each of `draws`.

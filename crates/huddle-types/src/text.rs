@@ -35,6 +35,8 @@ fn describe_character_count(count: usize) -> String {
 }
 
 impl<const MAX_BYTES: usize> Text<MAX_BYTES> {
+    pub(crate) const MAX_LENGTH: usize = MAX_BYTES;
+
     /// Returns the text.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -222,7 +222,7 @@ impl BuyCommand {
             is_further_order: self.further_order,
         };
         let preview = client.preview_code(&ScannedCode { code: code.to_string() }).await?;
-        let id = Some(self.submit.select_id(huddle_node::PurchaseOptions::GENERATED_ID_PREFIX)?);
+        let id = Some(self.submit.select_id("")?);
         let options = SubmitOptions { id, wait: self.submit.wait };
         let accepted = options.send_with_id(None, async |id| client.pay_stall(&build_payment(id)).await).await?;
         let kind = if preview.is_verified { "verified" } else { "unverified" };

@@ -189,7 +189,7 @@ export class FormAttempts {
   element = createElement("div", { class: "field", hidden: true });
 
   /** @type {string} */
-  #id = generateId();
+  #id = crypto.randomUUID();
   #wasSent = false;
   /** @type {string | undefined} The value of the checkbox, if it was checked when the form was last submitted. */
   #confirmedId;
@@ -218,7 +218,7 @@ export class FormAttempts {
     /** @type {Schemas["SubmissionView"] | undefined} */
     const submission = await fetchOptionalJson(`${this.#groupPath}/submissions/${this.#id}`);
     if (submission && ["pending", "applied"].includes(getState(submission))) return true;
-    if (submission) [this.#id, this.#wasSent] = [generateId(), false];
+    if (submission) [this.#id, this.#wasSent] = [crypto.randomUUID(), false];
     return false;
   }
 
@@ -343,9 +343,4 @@ export class FormAttempts {
       throw new Error(text, { cause });
     });
   }
-}
-
-/** @returns {string} By its prefix, no other device of the key pays a stall again under this id. */
-function generateId() {
-  return `new_${crypto.randomUUID()}`;
 }

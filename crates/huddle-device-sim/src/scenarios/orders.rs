@@ -285,36 +285,28 @@ fn order_ends_with_a_purchase_that_follows_its_result() {
 /// Bug 2851.
 #[test]
 fn id_of_a_retry_at_the_reopened_stall_does_not_pay_again_on_a_device_with_only_the_key() {
-    let mut shop = Shop::open(2, &[5000]);
-    shop.interrupt_purchase("first", PRICE, NEW_ID);
-    shop.leave_stall();
-    let reopen = |node: &huddle_node::Node| {
-        node.reopen_stall(&node.get_group(shop.world.groups[STALL].id)?)?.create_customer_code()
-    };
-    let code = shop.world.run_on_node(STANDBY, reopen).into();
-    assert_eq!(shop.buy(&code, "retry", PRICE, PurchaseOptions::default()), "applied");
-    shop.change_to_device_with_key();
-    assert_eq!(shop.buy(&code, "retry", PRICE, PurchaseOptions::default()), "applied");
-    assert_eq!(shop.list_sales(PRICE).len(), 1);
-}
-
-/// Bug 2851.
-#[test]
-fn generated_id_of_a_linked_retry_does_not_pay_again_on_a_device_with_only_the_key() {
-    let mut shop = Shop::open(2, &[5000]);
-    shop.interrupt_purchase("first", PRICE, NEW_ID);
-    shop.leave_stall();
-    let reopen = |node: &huddle_node::Node| {
-        node.reopen_stall(&node.get_group(shop.world.groups[STALL].id)?)?.create_customer_code()
-    };
-    let code = shop.world.run_on_node(STANDBY, reopen).into();
-    assert_eq!(shop.buy(&code, "new_retry", PRICE, NEW_ID), "applied");
-    assert_eq!(shop.buy(&code, "new_other", 100, NEW_ID), "applied");
-    shop.change_to_device_with_key();
-    assert_eq!(shop.buy(&code, "new_retry", PRICE, PurchaseOptions::default()), "ambiguous_id");
-    assert_eq!(shop.buy(&code, "new_other", 100, PurchaseOptions::default()), "applied");
-    assert_eq!(shop.buy(&code, "chosen", 200, PurchaseOptions::default()), "applied");
-    assert_eq!([PRICE, 100, 200].map(|amount| shop.list_sales(amount).len()), [1; 3]);
+    for (id, options) in [("retry", PurchaseOptions::default()), ("new_retry", NEW_ID), ("retry", NEW_ID)] {
+        let mut shop = Shop::open(2, &[5000]);
+        shop.interrupt_purchase("first", PRICE, NEW_ID);
+        shop.leave_stall();
+        let reopen = |node: &huddle_node::Node| {
+            node.reopen_stall(&node.get_group(shop.world.groups[STALL].id)?)?.create_customer_code()
+        };
+        let code = shop.world.run_on_node(STANDBY, reopen).into();
+        assert_eq!(shop.buy(&code, id, PRICE, options), "applied");
+        assert_eq!(shop.buy(&code, "new_other", 100, NEW_ID), "applied");
+        let list_retried_amounts = |node: &huddle_node::Node| {
+            let receipts = node.list_sale_receipts(false)?.into_iter().map(|receipt| receipt.request.terms);
+            let is_retry = |terms: &huddle_types::SaleTerms| terms.name != terms.get_customer_name();
+            Ok(Vec::from_iter(receipts.filter(is_retry).map(|terms| terms.get_amount())))
+        };
+        assert_eq!(shop.world.run_on_node(shop.customer, list_retried_amounts), [PRICE], "{id} is not linked");
+        shop.change_to_device_with_key();
+        for (id, amount) in [(id, PRICE), ("new_other", 100), ("chosen", 200)] {
+            assert_eq!(shop.buy(&code, id, amount, PurchaseOptions::default()), "applied");
+            assert_eq!(shop.list_sales(amount).len(), 1, "{id}, {options:?}");
+        }
+    }
 }
 
 /// Bug 2852.

@@ -85,7 +85,7 @@ fn build_customer_label(terms: Option<&SaleTerms>) -> AccountLabel {
     AccountLabel {
         id: AccountLabel::NO_ACCOUNT,
         key: terms.and_then(|terms| Some(*terms.draws.first()?.source.get_key())),
-        name: terms.map(|terms| terms.name.to_string()).unwrap_or_default(),
+        name: terms.map(|terms| terms.get_customer_name().to_string()).unwrap_or_default(),
     }
 }
 

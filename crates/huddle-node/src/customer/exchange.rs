@@ -65,8 +65,6 @@ pub(super) struct Exchange {
     refreshed_at: Option<Instant>,
     /// Whether the key may have paid ids that the stall's index lacks. It holds only for the purchases that wait now.
     is_index_incomplete: Option<bool>,
-    /// The ids of waiting purchases for which the stall has no result.
-    unused_ids: BTreeSet<SubmissionId>,
     commit_retry_at: Option<Instant>,
     slow_poll_at: Option<Instant>,
     /// When the next unsigned purchase lapses.
@@ -106,7 +104,6 @@ impl Exchange {
             refresh,
             refreshed_at,
             is_index_incomplete: None,
-            unused_ids: BTreeSet::new(),
             slow_poll_at: None,
             commit_retry_at,
             lapse_at,
@@ -288,7 +285,6 @@ impl Exchange {
         self.searched_until.take_if(|time| !is_unheard || *time <= now);
         self.visit.set_waiting(now, self.lapse_at.is_some() || self.searched_until.is_some());
         self.is_index_incomplete = self.is_index_incomplete.filter(|_| self.lapse_at.is_some());
-        self.unused_ids.retain(|_| self.lapse_at.is_some());
         self.sign_source_queries(context, now);
         if has_changed {
             self.used_at = now;
@@ -331,9 +327,8 @@ impl Exchange {
                 (Output::AccountStatus { has_account }, _) => {
                     self.is_index_incomplete = self.is_index_incomplete.max(Some(has_account))
                 }
-                (Output::PurchaseStatus { id, result }, Some(refresh)) => {
-                    let record = refresh.purchases.remove(&id).filter(|record| result.is_none() && record.is_open());
-                    self.unused_ids.extend(record.map(|record| record.id));
+                (Output::PurchaseStatus { id, .. }, Some(refresh)) => {
+                    refresh.purchases.remove(&id);
                     self.query_queued_purchases(context, now, refresh);
                 }
                 _ => {}
@@ -403,14 +398,7 @@ impl Exchange {
         let (may_gain_funds, is_redirected) =
             (self.refresh.is_some(), self.redirect.is_some() && self.visit.is_stall_silent(now));
         let rows = self.commit_step(context, |step| {
-            step.sign_purchases(
-                state,
-                &context.secret_key,
-                may_gain_funds,
-                self.is_index_incomplete,
-                is_redirected,
-                &self.unused_ids,
-            )
+            step.sign_purchases(state, &context.secret_key, may_gain_funds, self.is_index_incomplete, is_redirected)
         })?;
         for row in &rows {
             if let Row::Purchase(_, record) = row
@@ -423,15 +411,9 @@ impl Exchange {
         }
         let tables = context.store.lock_tables();
         let purchases = tables.customer.get_purchases(self.group_id);
-        let is_unchecked_retry = |record: &PurchaseRecord| {
-            !self.unused_ids.contains(&record.id)
-                && tables.customer.find_retry_tag(&self.visit.get_code().genesis, record).is_some()
-        };
         let is_unsignable = |record: &&PurchaseRecord| {
             state == StallState::Dissolved
-                || record.repeats_generated_id() && tables.is_key_imported()
-                || record.order.may_be_paid_elsewhere()
-                    && (self.is_index_incomplete == Some(true) || is_unchecked_retry(record))
+                || record.order.may_be_paid_elsewhere() && self.is_index_incomplete == Some(true)
         };
         self.query_foreign_results(context, now, purchases.iter_unsigned().filter(is_unsignable).cloned().collect());
         if tables.is_key_imported()
@@ -466,6 +448,7 @@ impl Exchange {
         }
         while let Some(transmit) = self.visit.poll_transmit(now) {
             context.record_transmission(&transmit, || context.transport.send_visit_frame(self.group_id, &transmit));
+            context.loopback.push_query(context, self.group_id, &transmit);
         }
         let has_stopped = self.visit.poll_timeout().is_none();
         self.slow_poll_at = (has_stopped && is_awaited).then(|| self.slow_poll_at.unwrap_or(now + SLOW_POLL_INTERVAL));
@@ -477,6 +460,7 @@ impl Exchange {
     pub fn stop_discovery(&mut self, context: &Context) {
         if std::mem::take(&mut self.is_discovering) {
             context.transport.stop_visit(self.group_id);
+            context.loopback.stop_visit(self.group_id);
         }
     }
 }

@@ -2,18 +2,17 @@
 //!
 //! **The device never causes a second charge.** It signs or sends an attempt only while it knows of no paid attempt of that
 //! order, and has none unanswered at the same stall. If two stalls execute the order all the same, its attempts have one
-//! [`huddle_types::OrderKey`], by which the customer, the staff and the operator each find the pair.
+//! [`OrderKey`], by which the customer, the staff and the operator each find the pair.
 //!
 //! **An order that is paid refuses only its own retry.** It ends with that retry, with a refund of the whole amount, with the
 //! [retry window](RETRY_WINDOW), or with another order that the customer places at the vendor after the result is stored.
 
 use std::time::Duration;
 
-use huddle_types::{Amount, Genesis, GroupId, Instant, PurchaseTag, Rejection, TimestampMs};
+use huddle_types::{Amount, Genesis, GroupId, Instant, OrderKey, Rejection, TimestampMs};
 
 use super::records::{Progress, PurchaseRecord};
 use super::tables::{CustomerTables, get_vendor};
-use crate::PurchaseOptions;
 
 /// A purchase of the same amount counts as a retry for this long, by the wall clock or, within one run, by the monotonic clock.
 const RETRY_WINDOW: Duration = Duration::from_secs(600);
@@ -26,12 +25,6 @@ impl PurchaseRecord {
         let is_recent = Duration::from_millis(now_ms.saturating_sub(self.submitted_ms)) <= RETRY_WINDOW
             || now.zip(self.submitted_at).is_some_and(|(now, time)| now - time <= RETRY_WINDOW);
         self.is_left && self.order.amount == amount && is_recent
-    }
-
-    /// Returns whether its id was generated for another call, which may have signed it with the tag of an earlier attempt. No
-    /// stall finds that sale by the id, so only a device that has all purchases of the key may sign it.
-    pub fn repeats_generated_id(&self) -> bool {
-        self.order.may_be_paid_elsewhere() && self.id.as_str().starts_with(PurchaseOptions::GENERATED_ID_PREFIX)
     }
 
     fn is_retry_of(&self, first: &Self) -> bool {
@@ -78,17 +71,10 @@ impl CustomerTables {
         orders.find(|(_, first)| first.may_be_retried_by(amount, Some(now), now_ms)).map(|(id, _)| id)
     }
 
-    /// Returns the tag for the unsigned `record` at the stall of `genesis`, if it retries an order.
-    pub fn find_retry_tag(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<PurchaseTag> {
-        // Only a failover stall tells every other device of the key that its index may lack a chosen id.
-        if record.order.is_independent
-            || record.order.may_be_paid_elsewhere() && genesis.get_failover_origin().is_none()
-        {
-            return None;
-        }
+    /// Returns the order that the unsigned `record` at the stall of `genesis` retries.
+    pub fn find_retried_order(&self, genesis: &Genesis, record: &PurchaseRecord) -> Option<OrderKey> {
         let firsts = self.iter_unpaid_orders(genesis).map(|(_, first)| first).filter(|first| record.is_retry_of(first));
-        let (_, latest) = self.iter_attempts(firsts.max_by_key(|first| first.sequence)?).last()?;
-        Some(latest.get_request()?.terms.tag.get_next_attempt())
+        Some(firsts.max_by_key(|first| first.sequence)?.get_request()?.terms.get_order_key())
     }
 
     /// Returns whether the unsigned `record` must wait for the result of `first`, which is unanswered at the same stall.

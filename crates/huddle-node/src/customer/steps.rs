@@ -2,15 +2,15 @@
 //!
 //! Each function only plans. It changes a copy of the tickets and returns rows, which the caller commits together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use huddle_customer::frame::CREDITED_NET_DRAWN;
 use huddle_customer::{Output, StallState};
 use huddle_engine::{HeldTicket, SubmissionId};
 use huddle_types::{
-    Amount, GroupId, Instant, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId, SaleRequest,
-    SaleResult, SaleTerms, SecretKey, SourceStatus, TimestampMs,
+    Amount, GroupId, Instant, OrderKey, PaymentSource, PublicKey, PurchaseId, PurchaseTag, Rejection, SaleId,
+    SaleRequest, SaleResult, SaleTerms, SecretKey, SourceStatus, TimestampMs,
 };
 
 use super::funds::Funds;
@@ -28,9 +28,7 @@ pub(super) struct Step<'a> {
 
 /// Returns the id by which the stall `group_id` knows the purchase of `record`.
 pub(super) fn compute_purchase_id(group_id: &GroupId, device_key: &SecretKey, record: &PurchaseRecord) -> PurchaseId {
-    let repeated = record.get_request().filter(|_| matches!(record.get_result(), Some(SaleResult::Repeated { .. })));
-    let tag =
-        repeated.map_or_else(|| PurchaseTag::compute(device_key, record.id.as_str()), |request| request.terms.tag);
+    let tag = PurchaseTag::compute(device_key, record.id.as_str());
     PurchaseId::compute(group_id, tag, record.order.amount, &record.order.memo)
 }
 
@@ -137,8 +135,7 @@ impl Step<'_> {
             };
             let is_unsigned = record.progress == Progress::Unsigned;
             let Some(result) = *result else {
-                let is_ambiguous = record.order.may_be_paid_elsewhere() && is_index_incomplete == Some(true)
-                    || record.repeats_generated_id() && self.tables.is_key_imported();
+                let is_ambiguous = record.order.may_be_paid_elsewhere() && is_index_incomplete == Some(true);
                 let reason = if is_ambiguous { Rejection::AmbiguousId } else { Rejection::Dissolved };
                 let withdraw = || self.build_row(record.withdraw(reason, self.now_ms));
                 return (is_unsigned && (is_dissolved || is_ambiguous)).then(withdraw);
@@ -186,7 +183,6 @@ impl Step<'_> {
     /// the funds do not cover keeps waiting. One at a dissolved stall waits for [`Self::store_foreign_results`].
     /// So does one that may be foreign under an imported key, unless `is_index_incomplete`, the stall's answer about that key,
     /// is false. If `is_redirected`, each one that may be foreign is withdrawn: neither stall knows the other's sales.
-    /// A retry is not signed with the tag of its id, so one that may be foreign waits until its id is among `unused_ids`.
     pub fn sign_purchases(
         self,
         state: StallState,
@@ -194,7 +190,6 @@ impl Step<'_> {
         may_gain_funds: bool,
         is_index_incomplete: Option<bool>,
         is_redirected: bool,
-        unused_ids: &BTreeSet<SubmissionId>,
     ) -> Vec<Row> {
         let customer = &self.tables.customer;
         let (purchases, visit) = (customer.get_purchases(self.group_id), &customer.visits[&self.group_id]);
@@ -209,21 +204,13 @@ impl Step<'_> {
         }
         for record in purchases.iter_unsigned() {
             let remaining = record.get_expiry().get_remaining_time(self.now, self.now_ms);
-            let retry_tag = customer.find_retry_tag(&visit.code.genesis, record);
             let withdraw = |reason| Row::Purchase(self.group_id, Box::new(record.withdraw(reason, self.now_ms)));
             let clock_s = match state {
                 _ if remaining.is_zero() && visit.state == VisitState::Dissolved => Err(Rejection::Dissolved),
                 _ if remaining.is_zero() => Err(Rejection::Lapsed),
                 _ if record.order.may_be_paid_elsewhere() && is_redirected => Err(Rejection::AmbiguousId),
                 _ if record.order.may_be_paid_elsewhere() && awaits_index => continue,
-                _ if record.repeats_generated_id() && self.tables.is_key_imported() => continue,
                 _ if signed.iter().any(|first| customer.must_await(record, first)) => continue,
-                _ if record.order.may_be_paid_elsewhere()
-                    && retry_tag.is_some()
-                    && !unused_ids.contains(&record.id) =>
-                {
-                    continue;
-                }
                 StallState::Available { clock_s } if !awaits_top_up => Ok(clock_s),
                 _ => continue,
             };
@@ -241,9 +228,12 @@ impl Step<'_> {
                 }
             };
             let terms = SaleTerms {
-                tag: retry_tag.unwrap_or_else(|| PurchaseTag::compute(device_key, record.id.as_str())),
+                tag: PurchaseTag::compute(device_key, record.id.as_str()),
                 memo: record.order.memo.clone(),
-                name: record.order.name.clone(),
+                name: OrderKey::encode_name(
+                    customer.find_retried_order(&visit.code.genesis, record),
+                    &record.order.name,
+                ),
                 deadline_s: clock_s.saturating_add(remaining.as_secs() as u32),
                 draws: draws.iter().map(|&(draw, _)| draw).collect(),
             };

@@ -25,18 +25,11 @@ pub struct PurchaseOptions {
     pub timeout_s: Option<u32>,
     /// Whether the caller has just generated the id, so that no other device can have used it. Otherwise the call fails
     /// with `ambiguous_group` while another stall of the vendor is [unsynced](Node::list_unsynced_groups), and a
-    /// redirect to a failover stall withdraws the purchase as `ambiguous_id`. Start such an id with
-    /// [`Self::GENERATED_ID_PREFIX`].
+    /// redirect to a failover stall withdraws the purchase as `ambiguous_id`.
     pub is_new_id: bool,
     /// Whether the purchase is a further order, and no second attempt. At a visited stall it then neither replaces nor
     /// awaits the pending ones. An account refuses it with `purchase_pending` while it has one.
     pub is_further_order: bool,
-}
-
-impl PurchaseOptions {
-    /// Marks an id that was generated for one call with `is_new_id`. A stall may index that purchase as the retry of another,
-    /// so a device with an imported key that is given the id again only looks for its result.
-    pub const GENERATED_ID_PREFIX: &str = "new_";
 }
 
 fn build_ticket_error(reason: impl ToString) -> EngineError {
