@@ -45,6 +45,18 @@ The totals give the advance exactly, and only a lower bound on each member's sha
 The model now requires that members' unpaid balances cover the advance, both before and after a second final batch with the list. Its seed 208 then found another wrong amount:
 a founder with its own top-ups got takings as unspent top-ups, without commission, because the estimate of its spending was too low. That commission is reserved too.
 
+## Conservation per stall
+
+Bugs 3330 and 3331 each paid a stall's money twice, because the advance was only inferred from flows, and taken from lines that span stalls.
+
+| Option | Result |
+| --- | --- |
+| Never pay a stall more than it took in | Members would bear the refunds of paid sales, which is 3200. |
+| Correct the two inferences | The next wrong one would pay twice again. |
+| **Also bound the advance from below by the fall of the takings, less all refunds and refused draws, and take it only from balances in that stall** | Chosen. A wrong inference can now cost at most the stall's refunds and refused draws, and the batch shows that as overpaid. |
+
+The model now also pays sales from receipts, and pays two stalls with the same members in one journal.
+
 ## Cost
 
 An export of such a stall reads its log backwards until the founder's transfers sum to that total. If one is no refund, it reads the whole log, and lists up to 4,096 transfers of other accounts.

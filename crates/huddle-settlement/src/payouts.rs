@@ -97,6 +97,9 @@ pub struct PayoutLine {
     pub commission: i128,
     /// What the earlier batches paid of this value, in this line or in another.
     pub paid_before: i128,
+    /// By stall, the part of a member's `paid_before` that was paid to the founder, who then spent it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub borne: BTreeMap<GroupId, i128>,
     /// By stall, the part of a member's balance that may be that stall's takings, and so be paid already or bear a commission.
     /// A batch whose files list the stall's transfers decides it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -293,7 +296,8 @@ impl PayoutJournal {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
             let commission = if is_takings { get_rate(&payee).compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
-            lines.push(PayoutLine { payee, name, owed, commission, paid_before, reserved: BTreeMap::new() });
+            let (borne, reserved) = Default::default();
+            lines.push(PayoutLine { payee, name, owed, commission, paid_before, borne, reserved });
         }
         offset_overpayments(&mut lines, terms);
         offset_spent_takings(&mut lines, &self.batches, settlement, terms, get_rate);

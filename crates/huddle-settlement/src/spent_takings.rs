@@ -7,6 +7,9 @@
 //! founder since that batch.** A refund of a sale that the batch paid is no part of the advance, so it stays the founder's
 //! overpayment.
 //!
+//! **Invariant: the batches together pay no more for a stall than it has taken in, plus its refunds and refused draws.** So the advance is at
+//! least the fall of the takings that those do not explain, and a member bears it only from its balance in that stall.
+//!
 //! **Invariant: no member is paid value that may be part of the advance.** Files without the list of transfers give only
 //! bounds. A member then bears its lower bound, and the rest is reserved from each member that it can have reached. So is
 //! the commission on what is paid as the founder's own unspent top-ups, and may be takings.
@@ -40,12 +43,18 @@ pub(crate) fn list_transfer_totals(settlement: &Settlement, terms: &Terms) -> BT
 }
 
 /// Returns the lower and the upper bound of the advance of the founder of `group` since `batch`, and the flows of that period.
-fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch) -> Option<([i128; 2], NetFlows)> {
+/// The takings have fallen by `decrease` since that batch.
+fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch, decrease: i128) -> Option<([i128; 2], NetFlows)> {
     let (start, totals) = (*batch.log_lengths.get(&group.group)?, batch.transfer_totals.get(&group.group));
     let flows = group.history.compute_flows(start, totals.and_then(|totals| totals.members.as_ref()));
-    let own_funds = group.find_account(FOUNDER)?.deposited - totals.map_or(0, |totals| totals.spent_deposits);
-    let inflow = group.history.sum_sales_since(start) + own_funds;
-    Some(([flows.founder_outflow, flows.max_founder_outflow].map(|outflow| outflow - inflow), flows))
+    let founder = group.find_account(FOUNDER)?;
+    let own_funds = founder.deposited - totals.map_or(0, |totals| totals.spent_deposits);
+    let is_paid = |sale| batch.receipt_sales.contains(&(group.group, sale));
+    let inflow = group.history.sum_unpaid_sales(start, is_paid) + own_funds;
+    let refused = i128::from(founder.disputed) + i128::from(founder.charged_back);
+    let unexplained = group.history.sum_refunds().map_or(0, |refunded| decrease - refunded - refused);
+    let outflows = [flows.founder_outflow, flows.max_founder_outflow];
+    Some((outflows.map(|outflow| (outflow - inflow).max(unexplained.min(outflow))), flows))
 }
 
 /// Returns the part of its own top-ups that the founder of `group` may have spent, beyond the part that counts as spent.
@@ -90,23 +99,27 @@ pub(crate) fn offset_spent_takings(
             let payee = build_payee(kind, key, id);
             lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
         };
+        // Returns the index of the line of the account `id`, and the unpaid part of its balance in this stall.
         let find_member = |lines: &[PayoutLine], id| {
-            let index = find_line(lines, PayeeKind::Member, group.find_account(id)?.key, None);
-            index.filter(|&index| lines[index].compute_payment() > 0)
+            let account = group.find_account(id)?;
+            let index = find_line(lines, PayeeKind::Member, account.key, None)?;
+            let balance = i128::from(account.owed_by_issuer) - lines[index].borne.get(&group.group).unwrap_or(&0);
+            Some((index, balance.min(lines[index].compute_payment()))).filter(|&(_, amount)| amount > 0)
         };
         let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
         let commission = rate.compute_commission(takings + compute_doubtful_deposits(group));
         let amount = commission - rate.compute_commission(takings);
-        reservations.extend(find_member(lines, FOUNDER).map(|target| (target, group.group, amount)));
+        reservations.extend(find_member(lines, FOUNDER).map(|(target, _)| (target, group.group, amount)));
         // Release 0.5 paid the takings in a line without a group.
         let find_takings =
             |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
         let last_payment = batches.iter().rev().find_map(|batch| {
             let mut paid_lines = find_takings(&batch.lines).into_iter().flatten().map(|index| &batch.lines[index]);
-            Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?.owed))
+            Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?))
         });
-        let (Some((batch, paid_takings)), sources) = (last_payment, find_takings(lines)) else { continue };
-        let Some((advances, mut flows)) = compute_advance(group, batch) else { continue };
+        let (Some((batch, paid_line)), sources) = (last_payment, find_takings(lines)) else { continue };
+        let (paid_takings, decrease) = (paid_line.owed, paid_line.payee.group.map_or(0, |_| paid_line.owed - takings));
+        let Some((advances, mut flows)) = compute_advance(group, batch, decrease) else { continue };
         // The founder was not paid the commission on the advance.
         let deduct_commission = |takings| takings - rate.compute_commission(takings);
         let [mut remainder, mut max_remainder] = advances
@@ -115,10 +128,10 @@ pub(crate) fn offset_spent_takings(
         while remainder > 0
             && let Some(source) = sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
             && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
-            && let Some(target) = find_member(lines, member)
+            && let Some((target, balance)) = find_member(lines, member)
         {
             let capacities = path.iter().map(|(payer, index)| flows.by_payer[payer][*index].1);
-            let limits = [lines[source].compute_overpayment(), lines[target].compute_payment()];
+            let limits = [lines[source].compute_overpayment(), balance];
             let amount = capacities.chain(limits).fold(remainder, i128::min);
             for (payer, index) in path {
                 flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
@@ -126,11 +139,13 @@ pub(crate) fn offset_spent_takings(
             (remainder, max_remainder) = (remainder - amount, max_remainder - amount);
             lines[source].paid_before -= amount;
             lines[target].paid_before += amount;
+            *lines[target].borne.entry(group.group).or_default() += amount;
         }
         let overpayment: i128 = sources.into_iter().flatten().map(|index| lines[index].compute_overpayment()).sum();
         for (member, receipts) in flows.max_receipts {
             let amount = receipts.min(max_remainder).min(overpayment);
-            reservations.extend(find_member(lines, member).map(|target| (target, group.group, amount)));
+            let target = find_member(lines, member);
+            reservations.extend(target.map(|(target, balance)| (target, group.group, amount.min(balance))));
         }
     }
     // A reservation must not hide a balance from another stall's proven advance.

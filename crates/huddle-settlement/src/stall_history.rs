@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use huddle_ledger::{FounderTransfer, ListedTransfer, VerifiedStatement, get_refunded_total};
-use huddle_types::{Account, AccountId, Position, PublicKey};
+use huddle_types::{Account, AccountId, Position, PublicKey, SaleId};
 
 pub(crate) const FOUNDER: AccountId = AccountId(0);
 
@@ -15,8 +15,9 @@ pub struct StallHistory {
     founder_spending: Option<i128>,
     /// Every account but the founder's. It is `None` if one is missing, or has forgotten a refund.
     members: Option<Vec<MemberTotals>>,
-    /// The position of each applied sale request, and its amount less its refunds.
-    sales: Vec<(Position, i128)>,
+    /// The position and the id of each applied sale request, and its amount less its refunds.
+    sales: Vec<(Position, SaleId, i128)>,
+    refunded_sale_total: i128,
     /// All that each member has ever received, with refunds.
     receipts: Vec<(AccountId, i128)>,
     /// An upper bound on the founder's payments to members, without its refunds.
@@ -89,8 +90,9 @@ impl StallHistory {
         let index = statement.sales();
         let sales = index.iter_applied_sales().map(|sale| {
             let amount: i128 = sale.draws.iter().map(|draw| i128::from(draw.amount)).sum();
-            (sale.position, amount - i128::from(index.get_refunded_total(sale.position)))
+            (sale.position, sale.id, amount - i128::from(index.get_refunded_total(sale.position)))
         });
+        let refunds = index.iter_applied_sales().map(|sale| i128::from(index.get_refunded_total(sale.position)));
         let sum_receipts = |account: &Account| account.get_net_transfers() + i128::from(account.spent_total);
         let sum_refunds = |account: &Account| account.refunds.values().map(|&amount| i128::from(amount)).sum::<i128>();
         let (founders, others): (Vec<&Account>, _) = accounts.iter().partition(|account| account.id == FOUNDER);
@@ -104,6 +106,7 @@ impl StallHistory {
             founder_spending: accounts.iter().find(|each| each.id == FOUNDER && is_listed(each)).map(sum_spending),
             members: members.collect::<Option<_>>().filter(|_| is_complete),
             sales: sales.collect(),
+            refunded_sale_total: refunds.sum(),
             transfers,
         }
     }
@@ -118,9 +121,15 @@ impl StallHistory {
         self.founder_spending.unwrap_or(self.max_founder_payments)
     }
 
-    /// Returns the sum of the sale requests from `start` on, less their refunds.
-    pub(crate) fn sum_sales_since(&self, start: Position) -> i128 {
-        self.sales.iter().filter(|&&(position, _)| position >= start).map(|&(_, amount)| amount).sum()
+    /// Returns the sum of the sale requests from `start` on that do not satisfy `is_paid`, less their refunds.
+    pub(crate) fn sum_unpaid_sales(&self, start: Position, is_paid: impl Fn(SaleId) -> bool) -> i128 {
+        self.sales.iter().filter(|&&(position, id, _)| position >= start && !is_paid(id)).map(|sale| sale.2).sum()
+    }
+
+    /// Returns the sum of all refunds in the log, unless an account is missing or has forgotten one.
+    pub(crate) fn sum_refunds(&self) -> Option<i128> {
+        let refunds = self.members.as_ref()?.iter().flat_map(|member| &member.refunds);
+        Some(self.refunded_sale_total + refunds.map(|&(_, amount)| amount).sum::<i128>())
     }
 
     /// Returns the totals that a later [`Self::compute_flows`] needs, if its `start` is the end of this log.

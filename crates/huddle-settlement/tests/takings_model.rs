@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key, issue_operator_ticket};
 use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
+use huddle_ledger::{VerifiedSaleReceipt, VerifiedStatement};
 use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, Terms, settle};
-use huddle_types::{AccountId, Amount, DirectVerifier, Operation, Position, SaleRefund, TopUp};
+use huddle_types::{AccountId, Amount, DirectVerifier, Operation, Position, SaleRefund, SaleResult, TopUp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -45,6 +46,10 @@ enum Step {
         is_by_host: bool,
     },
     Batch,
+    /// A sale, and a batch that has it only from its receipt.
+    BatchWithReceipt {
+        amount: Amount,
+    },
 }
 
 struct Payment {
@@ -129,7 +134,10 @@ struct Scenario {
     /// Whether to record the next batch as release 0.5.0 does.
     is_old_batch: bool,
     paid_totals: BTreeMap<huddle_types::PublicKey, i128>,
+    ticket_index: u64,
     ticket_offset: Amount,
+    /// The files of each batch.
+    batch_files: Vec<Vec<VerifiedStatement>>,
 }
 
 fn to_account(index: usize) -> AccountId {
@@ -138,7 +146,12 @@ fn to_account(index: usize) -> AccountId {
 
 impl Scenario {
     fn new(rate_percent: i128, has_transfer_list: bool) -> Self {
-        let mut genesis = create_stall_genesis(0, 0);
+        Self::open_stall(0, rate_percent, has_transfer_list)
+    }
+
+    /// Stalls with different values of `index` have the same members and different tickets.
+    fn open_stall(index: u64, rate_percent: i128, has_transfer_list: bool) -> Self {
+        let mut genesis = create_stall_genesis(0, index.into());
         genesis.extension.vendor = None;
         let mut stall = TestGroup::new(genesis);
         (1..ACCOUNT_COUNT).for_each(|_| _ = stall.join_by_invite());
@@ -151,7 +164,9 @@ impl Scenario {
             has_transfer_list,
             is_old_batch: false,
             paid_totals: BTreeMap::new(),
+            ticket_index: 2 * index,
             ticket_offset: 0,
+            batch_files: Vec::new(),
         }
     }
 
@@ -172,14 +187,25 @@ impl Scenario {
         )
     }
 
-    fn run_batch(&mut self, is_final: bool) {
-        let (issuer, group) = (Some(derive_operator_key().get_public_key()), *self.stall.ledger.group());
-        let terms = Terms { issuer, registered_groups: [group].into(), ..Terms::default() };
+    fn export_statement(&mut self) -> VerifiedStatement {
         let mut statement = self.stall.export_sales_statement(..);
         if !self.has_transfer_list {
             statement = statement.with_founder_transfers(Vec::new());
         }
-        let settlement = settle(vec![statement.verify(&DirectVerifier).unwrap()], &terms);
+        statement.verify(&DirectVerifier).unwrap()
+    }
+
+    fn run_batch(&mut self, is_final: bool) {
+        let statement = self.export_statement();
+        self.pay_files(vec![statement], is_final);
+    }
+
+    fn pay_files(&mut self, files: Vec<VerifiedStatement>, is_final: bool) {
+        let registered_groups = files.iter().map(|file| *file.group()).collect();
+        let terms =
+            Terms { issuer: Some(derive_operator_key().get_public_key()), registered_groups, ..Terms::default() };
+        self.batch_files.push(files.clone());
+        let settlement = settle(files, &terms);
         let commission_rate = self.model.rate_percent.to_string().parse().ok();
         let options = PayoutOptions { is_final, commission_rate, ..PayoutOptions::default() };
         let Some(mut batch) = self.journal.plan_batch(&settlement, &terms, &options).unwrap() else { return };
@@ -236,12 +262,13 @@ impl Scenario {
                 }
             }
             Step::Sell { amount } => {
-                let (position, _) = self.stall.sell(&TestSource::issue_ticket(0, TICKET_VALUE), start..start + amount);
+                let (position, _) =
+                    self.stall.sell(&TestSource::issue_ticket(self.ticket_index, TICKET_VALUE), start..start + amount);
                 self.ticket_offset += amount;
                 self.model.add_payment(build_sale(position, None, amount));
             }
             Step::Draw { amount } => {
-                let (payer, bearer) = (ACCOUNT_COUNT - 1, issue_operator_ticket(1, TICKET_VALUE));
+                let (payer, bearer) = (ACCOUNT_COUNT - 1, issue_operator_ticket(self.ticket_index + 1, TICKET_VALUE));
                 self.stall.pay_from_ticket(to_account(payer), &bearer, start..start + amount, amount).unwrap();
                 self.ticket_offset += amount;
                 self.model.add_payment(build_sale(position, Some(payer), amount));
@@ -254,6 +281,17 @@ impl Scenario {
             }
             Step::Batch => {
                 self.run_batch(false);
+                self.model.add_batch();
+            }
+            Step::BatchWithReceipt { amount } => {
+                let (statement, source) =
+                    (self.export_statement(), TestSource::issue_ticket(self.ticket_index, TICKET_VALUE));
+                let (position, request) = self.stall.sell(&source, start..start + amount);
+                self.ticket_offset += amount;
+                self.model.add_payment(build_sale(position, None, amount));
+                let receipt = self.stall.sign_sale_receipt(&request, SaleResult::Applied { position, refunded: 0 });
+                let receipt = VerifiedSaleReceipt::verify(receipt, &DirectVerifier).unwrap().into_statement();
+                self.pay_files(vec![statement, receipt], false);
                 self.model.add_batch();
             }
         }
@@ -357,6 +395,50 @@ fn members_bear_exactly_the_paid_takings_that_they_hold() {
 #[test]
 fn estimate_without_the_transfer_list_withholds_no_other_value() {
     assert!(check_random_scenarios(false) > 0.2);
+}
+
+/// Runs the first day and random steps at stall `index`, with a receipt for each later batch, and checks its final batch.
+fn run_with_receipts(rng: &mut StdRng, index: u64, context: &str) -> Scenario {
+    let (mut scenario, mut steps) = (Scenario::open_stall(index, 0, true), FIRST_DAY.to_vec());
+    steps.iter().for_each(|&step| scenario.run_step(step));
+    for _ in 0..rng.random_range(1..30) {
+        steps.push(match generate_step(rng, scenario.model.payments.len()) {
+            Step::Batch => Step::BatchWithReceipt { amount: rng.random_range(1..3000) },
+            step => step,
+        });
+        scenario.run_step(steps[steps.len() - 1]);
+    }
+    scenario.check_final_batch(&format!("{context}: {steps:?}"));
+    scenario
+}
+
+/// Bugs 3330 and 3331.
+#[test]
+fn stalls_with_the_same_members_are_paid_no_more_together_than_each_alone() {
+    let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let stalls = [0, 1].map(|index| run_with_receipts(&mut rng, index, &format!("seed {seed}")));
+        let (mut joint, batch_count) =
+            (Scenario::new(0, true), stalls.iter().map(|stall| stall.batch_files.len()).max().unwrap());
+        for number in 1..=batch_count {
+            let list_files = |stall: &Scenario| {
+                let end = stall.batch_files.len() - usize::from(number < batch_count);
+                stall.batch_files[number.min(end) - 1].clone()
+            };
+            joint.pay_files(stalls.iter().flat_map(list_files).collect(), number == batch_count);
+        }
+        let sum_payments = |scenario: &Scenario| scenario.paid_totals.values().sum::<i128>();
+        assert!(sum_payments(&joint) <= stalls.iter().map(sum_payments).sum(), "seed {seed}");
+        let lines = &joint.journal.batches().last().unwrap().lines;
+        for index in 1..ACCOUNT_COUNT {
+            let key = derive_key(to_account(index)).get_public_key();
+            let named: i128 =
+                lines.iter().filter(|line| line.payee.key == key).flat_map(|line| line.borne.values()).sum();
+            let balance: i128 = stalls.iter().map(|stall| stall.model.balances[index]).sum();
+            assert_eq!(joint.get_paid_total(index) + named, balance, "seed {seed}, account {index}");
+        }
+    }
 }
 
 fn run_second_day(steps: &[Step], has_transfer_list: bool) -> [i128; ACCOUNT_COUNT] {

@@ -151,7 +151,8 @@ impl PayoutCommand {
                 group.name, group.group
             )
         });
-        let notices = report.list_notices().into_iter().chain(deferrals).chain(describe_offsets(&journal));
+        let notices =
+            report.list_notices().into_iter().chain(deferrals).chain(batch.lines.iter().flat_map(describe_offsets));
         let view = BatchView {
             id: batch.compute_id(),
             number,
@@ -164,23 +165,12 @@ impl PayoutCommand {
     }
 }
 
-/// Returns a notice for each member of the last batch whose balance was paid to a stall's founder, who then spent it.
-fn describe_offsets(journal: &PayoutJournal) -> Vec<String> {
-    let Some((batch, earlier_batches)) = journal.batches().split_last() else { return Vec::new() };
-    let mut offsets = BTreeMap::new();
-    for line in batch.lines.iter().filter(|line| line.payee.kind == PayeeKind::Member) {
-        offsets.insert((line.payee.key, &line.payee.currency), (&line.name, line.paid_before));
-    }
-    for line in earlier_batches.iter().flat_map(|batch| &batch.lines) {
-        offsets
-            .entry((line.payee.key, &line.payee.currency))
-            .and_modify(|(_, amount)| *amount -= line.compute_payment());
-    }
-    let notices = offsets.into_iter().filter(|(_, (_, amount))| *amount > 0).map(|((key, currency), (name, amount))| {
-        let amount = currency.format_money(amount);
-        format!("NOT PAID \"{name}\" ({key}): {amount} came from takings that a stall's founder was already paid, and now owes it")
-    });
-    notices.collect()
+/// Returns a notice for each part of the balance in `line` that was paid to a stall's founder, who then spent it.
+fn describe_offsets(line: &PayoutLine) -> impl Iterator<Item = String> {
+    line.borne.iter().map(|(group, &amount)| {
+        let (name, key, amount) = (&line.name, line.payee.key, line.payee.currency.format_money(amount));
+        format!("NOT PAID \"{name}\" ({key}): {amount} came from takings that the founder of stall {group} was already paid, and now owes it")
+    })
 }
 
 fn describe_reservations(line: &PayoutLine) -> impl Iterator<Item = String> {

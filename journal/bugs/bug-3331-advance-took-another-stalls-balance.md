@@ -1,0 +1,8 @@
+# Bug 3331: one stall's advance took a member's balance at another
+
+- **Found by** the operator's tools tester, a model, on real processes. No release had it.
+- **Symptom.** Two founders each paid a member 20.00 of paid takings, and the member forwarded one of them. The batches paid 60.00 of 40.00.
+- **Cause.** A member has one line for all its groups, and each stall took from that line.
+- **Fix.** A member bears a stall's advance only from its balance in that stall.
+- **Test.** `stalls_with_the_same_members_are_paid_no_more_together_than_each_alone`.
+- **Cost.** None.
