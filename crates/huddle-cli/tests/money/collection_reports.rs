@@ -99,3 +99,18 @@ async fn voter_that_is_declared_lost_need_not_hold_a_bulk_list() {
     assert!(summary["problems"][0].as_str().unwrap().contains(&option), "{summary}");
     operator.run_collector(network, &format!("--blocks blocks.bin {option}")).await.expect_json(0);
 }
+
+/// Bug 3332.
+#[tokio::test]
+async fn stall_whose_till_is_declared_lost_need_not_order_a_block() {
+    let mut festival = Festival::start().await;
+    let (operator, network, sam) = (&festival.operator, &festival.network, festival.network.start_phone("Sam").await);
+    sam.run_line(format!("join {} --name Sam", festival.till.run_text(&["invite"]).await)).await;
+    let till_key = festival.till.run_line("status").await["key"].take();
+    festival.till.process.kill().await.unwrap();
+    operator.run_text(format!("issuer block {} --key issuer.key", festival.ticket["ticket_key"])).await;
+    operator.run_text("issuer block-list --key issuer.key --output blocks.bin").await;
+    let (option, key) = ("--blocks blocks.bin", till_key.as_str().unwrap());
+    assert!(operator.run_collector(network, option).await.expect_json(3)["problems"][0].to_string().contains(key));
+    operator.run_collector(network, &format!("{option} --lost-device {key}")).await.expect_json(0);
+}

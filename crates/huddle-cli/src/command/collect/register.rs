@@ -299,6 +299,12 @@ impl Register {
         row.voters.difference(&row.list_holders).filter(|&device| !self.lost_devices.contains(device))
     }
 
+    /// Returns whether the voters of the stall that are not declared lost are fewer than a quorum.
+    fn has_lost_quorum(&self, row: &StallRow) -> bool {
+        let remaining_count = row.voters.difference(&self.lost_devices).count();
+        !row.voters.is_empty() && remaining_count < huddle_types::get_quorum(row.voters.len())
+    }
+
     /// Returns how many blocks of this run's list the stall lacks, or `None` if no run has heard that.
     fn count_missing_blocks(&self, row: &StallRow) -> Option<usize> {
         if self.block_list.is_empty() {
@@ -322,21 +328,21 @@ impl Register {
             row.missing_blocks = self.count_missing_blocks(row);
             let cause = match row.missing_blocks {
                 Some(0) => continue,
+                // It sells nothing more, and its staff hold the blocks for their next stall.
+                Some(_) if self.has_lost_quorum(row) => continue,
                 // Such a stall may be lost, or not on this walk.
                 _ if !self.seen_groups.contains_key(&row.group) => {
                     stalls_without_list
                         .extend((row.state == "open" && !self.block_list.is_empty()).then_some(row.group));
                     continue;
                 }
-                Some(count) => format!("lacks {count} block(s), or has no quorum to order them"),
-                None => {
-                    let keys = self.iter_unanswered_voters(row).filter_map(|device| self.voter_keys.get(device));
-                    let advice =
-                        String::from_iter(keys.map(|key| format!(", or pass --lost-device {key} if that one is gone")));
-                    format!("has not answered, and may lack blocks of --blocks; collect again in its range{advice}")
-                }
+                Some(count) => format!("lacks {count} block(s), or has no quorum to order them; collect again"),
+                None => "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned(),
             };
-            self.add_problem(format!("a device of \"{}\" ({}) {cause}", row.name, row.group));
+            let keys = self.iter_unanswered_voters(row).filter_map(|device| self.voter_keys.get(device));
+            let advice =
+                String::from_iter(keys.map(|key| format!(", or pass --lost-device {key} if that one is gone")));
+            self.add_problem(format!("a device of \"{}\" ({}) {cause}{advice}", row.name, row.group));
         }
         stalls.sort_by_cached_key(|row| (row.name.clone(), row.seen_at));
         Summary {
