@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use huddle_ledger::VerifiedStatement;
 use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
-use huddle_settlement::compute_remainder;
+use huddle_settlement::{TicketHold, compute_remainder};
 use huddle_types::{AccountId, Amount, Hash, Operation, Position};
 
 use super::{
@@ -156,6 +156,14 @@ fn find_head_spending(head: &File, copies: &[&File], index: u64) -> Option<Amoun
     Some(customer.paid - customer.refunded)
 }
 
+/// Returns whether the customer of ticket `index` is archived in the last state of a history, and no file in `copies` has that state.
+fn is_customer_missing(copies: &[&File], index: u64) -> bool {
+    let heads = Some(list_conflicting_heads(copies)).filter(|heads| !heads.is_empty());
+    let is_missing =
+        |head: &&File| head.hidden_customers.contains_key(&index) && find_head_spending(head, copies, index).is_none();
+    heads.unwrap_or_else(|| vec![copies[copies.len() - 1]]).iter().any(is_missing)
+}
+
 /// Returns by how much the spending that `copies` show for the accounts of `head` exceeds its takings.
 fn sum_hidden_refunds(head: &File, copies: &[&File]) -> Amount {
     // An account that opened after the histories parted has the same key and another ticket in the other branch.
@@ -208,8 +216,10 @@ fn check_subset(files: &[&File], lost_index: u64) {
             assert_eq!(expected_reserved[&index], 0, "ticket {index}");
             continue;
         };
-        let reserved = if matches!(ticket.hold, Some(huddle_settlement::TicketHold::MissingAccount(_))) {
-            assert!(hidden_indices.contains(&index), "ticket {index}");
+        let mut stalls = files.chunk_by(|left, right| left.statement.group() == right.statement.group());
+        let is_held = stalls.any(|copies| is_customer_missing(copies, index));
+        assert_eq!(matches!(ticket.hold, Some(TicketHold::MissingAccount(_))), is_held, "ticket {index}");
+        let reserved = if is_held {
             TICKET_VALUE - expected
         } else {
             assert_eq!(expected, sum_spending(files, index), "ticket {index}");
