@@ -196,6 +196,11 @@ impl SalesIndex {
         self.sources.get(source)?.value
     }
 
+    /// Returns whether at least `count` applied sales have drawn on `source`.
+    pub fn has_draw_count(&self, source: SourceFingerprint, count: usize) -> bool {
+        self.drawn_ends.range((source, 0)..=(source, Amount::MAX)).take(count).count() == count
+    }
+
     /// Returns whether an applied draw on `source` holds one of `offsets`.
     pub(crate) fn is_drawn(&self, source: SourceFingerprint, offsets: Range<Amount>) -> bool {
         let last = self.drawn_ends.range((source, 0)..(source, offsets.end)).next_back();

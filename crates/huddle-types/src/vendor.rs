@@ -199,6 +199,12 @@ impl Price {
         digits.parse().ok().filter(|_| is_reference)
     }
 
+    /// Returns the salt and the log length in `memo`, if it has the form of a price's reference.
+    pub fn parse_reference(memo: &str) -> Option<(u32, Position)> {
+        let log_length = Self::parse_log_length(memo)?;
+        Some((u32::from_str_radix(memo.strip_prefix(PRICE_PREFIX)?.split_once('-')?.0, 16).ok()?, log_length))
+    }
+
     /// Returns whether `memo` has the form of a price's reference.
     pub fn is_reference(memo: &str) -> bool {
         Self::parse_log_length(memo).is_some()

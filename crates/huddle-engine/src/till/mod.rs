@@ -5,6 +5,7 @@
 mod gate;
 mod opens;
 mod price_clock;
+mod price_references;
 mod roster_proof;
 mod shares;
 
@@ -23,6 +24,8 @@ use huddle_types::{
 use self::gate::Gate;
 use self::opens::OpenQueue;
 pub(crate) use self::price_clock::needs_current_block_clock;
+use self::price_references::PriceReferences;
+pub(crate) use self::price_references::screen_price_references;
 use self::roster_proof::RosterProofs;
 use self::shares::ShareQueue;
 use crate::carry::{CARRIER_COUNT, HeldItem, is_event_live};
@@ -52,7 +55,7 @@ pub(crate) struct Context<'a> {
     pub ledger: &'a Ledger,
     pub store: &'a Store,
     pub secret_key: &'a SecretKey,
-    /// See [`TicketBlocks::screen_item`](crate::ticket_blocks::TicketBlocks::screen_item).
+    /// See [`TicketBlocks::screen_item`](crate::ticket_blocks::TicketBlocks::screen_item) and [`screen_price_references`].
     pub screen_item: &'a dyn Fn(&Item) -> Option<WithheldItem>,
     /// The group's clock, unless this voter's wall clock has jumped.
     pub clock_s: Option<u32>,
@@ -82,6 +85,7 @@ struct PendingSale {
 /// Pass it customers' frames and the group's events. Call [`Self::update_results`] after ordering, [`Self::stage_commit`] and
 /// [`Self::finish_commit`] around each commit, and then [`Self::take_due_frames`].
 pub(crate) struct Till {
+    pub price_references: PriceReferences,
     secret: StallSecret,
     is_broadcast: bool,
     pending: BTreeMap<SaleId, PendingSale>,
@@ -100,6 +104,7 @@ pub(crate) struct Till {
 impl Till {
     pub fn new(group_key: &GroupKey, medium: Medium) -> Self {
         Self {
+            price_references: PriceReferences::default(),
             secret: StallSecret::from_group_key(group_key),
             is_broadcast: medium == Medium::Broadcast,
             pending: BTreeMap::new(),

@@ -201,6 +201,9 @@ impl ScannedCode {
     /// Returns the memo for a payment of `amount`. With a price code, `amount` must be its price and `reference` must be empty.
     pub fn resolve_reference(&self, amount: u64, reference: String) -> Result<String> {
         match self.get_price() {
+            None if huddle_types::Price::is_reference(&reference) => {
+                Err(Error::for_parameter("reference")("it has the form of a price code's; pay that code instead"))
+            }
             None => Ok(reference),
             Some(price) if price.amount != amount => {
                 let expected = self.get_genesis().currency.format_money(price.amount);

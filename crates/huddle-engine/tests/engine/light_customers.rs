@@ -1,5 +1,6 @@
 //! Purchases by customers that hold no ledger, from their first frame to their receipt.
 
+mod price_references;
 mod staff;
 
 use std::collections::BTreeSet;

@@ -62,6 +62,13 @@ impl PaidPriceCodes {
 }
 
 impl Ledger {
+    /// Returns whether the codes that must stay in the state at `clock_s` fill over half of it. A full state expires unpaid codes early.
+    pub fn are_price_codes_half_full(&self, clock_s: u32) -> bool {
+        let batches = &self.state.v5_extension.price_codes.batches;
+        let batch = batches.iter().rev().nth(MAX_BATCH_COUNT / 2);
+        batch.is_some_and(|batch| clock_s.saturating_sub(batch.start_s) <= BATCH_INTERVAL_S + RETENTION_S)
+    }
+
     fn compute_price_fingerprint(&self, payee: AccountId, amount: Amount, memo: &str) -> Fingerprint {
         Fingerprint::compute(&self.group, &Hash::compute("huddle/price-code", &(payee, amount, memo)).0)
     }
