@@ -23,6 +23,8 @@ use crate::seal::{Session, StallSecret, seal_value, unseal_value};
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// On a broadcast medium, a standby overhears an answer to one of the customer's first three attempts, and sends no probe.
 const FIRST_PROBE_DELAY: Duration = Duration::from_millis(450);
+/// The probes that [`FIRST_PROBE_DELAY`] saves. A check without a customer sends them too.
+const SAVED_PROBE_COUNT: u32 = (FIRST_PROBE_DELAY.as_millis() / PROBE_INTERVAL.as_millis()) as u32;
 /// With [`FIRST_PROBE_DELAY`] that is about 2 s. At 20% loss each way, a live till misses all of them once in a million times.
 /// Probes are counted and not timed, so a pause of this device does not count against the till.
 const PROBE_COUNT: u32 = 10;
@@ -163,12 +165,12 @@ impl Standby {
 
     /// Starts probing the till, although no customer waits.
     pub fn check_till(&mut self, now: Instant) {
-        self.suspect_till(now);
+        self.suspect_till(now, 0);
     }
 
-    fn suspect_till(&mut self, first_probe_at: Instant) {
+    fn suspect_till(&mut self, first_probe_at: Instant, unanswered_count: u32) {
         if self.rank.is_some() {
-            self.suspicion.get_or_insert((first_probe_at, 0));
+            self.suspicion.get_or_insert((first_probe_at, unanswered_count));
         }
     }
 
@@ -236,7 +238,7 @@ impl Standby {
             if self.unanswered_hellos.len() > MAX_WAITING_COUNT {
                 self.unanswered_hellos.pop_first();
             }
-            self.suspect_till(now + FIRST_PROBE_DELAY);
+            self.suspect_till(now + FIRST_PROBE_DELAY, SAVED_PROBE_COUNT);
             self.request_redirect(now);
         }
     }
@@ -289,7 +291,9 @@ impl Standby {
         match self.suspicion.take_if(|(due_at, _)| self.read_horizon.defer_timeout(*due_at) <= now) {
             // Without a broadcast medium, only a probe shows that the till has returned.
             Some(_) if self.is_silent => self.send_probe(),
-            Some((_, count)) if count < PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) => {
+            Some((_, count))
+                if count < SAVED_PROBE_COUNT + PROBE_COUNT + PROBE_COUNT_PER_RANK * self.rank.unwrap_or(0) =>
+            {
                 self.suspicion = Some((now + PROBE_INTERVAL, count + 1));
                 self.send_probe();
             }
@@ -400,7 +404,8 @@ mod tests {
             now = due_at;
             while standby.poll_transmit(now).is_some() {}
         }
-        assert_eq!((standby.get_till_state(), now - started_at), (TillState::Silent, PROBE_INTERVAL * PROBE_COUNT));
+        let expected_delay = FIRST_PROBE_DELAY + PROBE_INTERVAL * PROBE_COUNT;
+        assert_eq!((standby.get_till_state(), now - started_at), (TillState::Silent, expected_delay));
     }
 
     /// Bug 2147.

@@ -11,7 +11,7 @@ use nix::unistd::Pid;
 use crate::common::{Network, Phone, run_with_timeout, wait_until};
 use crate::support::{Operator, start_customer};
 
-fn send_signal(phone: &Phone, signal: Signal) {
+pub fn send_signal(phone: &Phone, signal: Signal) {
     kill(Pid::from_raw(phone.process.get_pid().unwrap().cast_signed()), signal).unwrap();
 }
 

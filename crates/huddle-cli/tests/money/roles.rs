@@ -1,5 +1,7 @@
 //! Devices that change between staff and customer.
 
+use huddle_api::NewPrice;
+
 use crate::common::Network;
 use crate::support::{Operator, start_customer};
 
@@ -18,6 +20,8 @@ async fn change_roles(code_line: &str, used_invite_code: &str) {
     let code = till.run_line(code_line).await["invite"].as_str().unwrap().to_owned();
     let (sue, used_invite) = (network.start_phone("Sue").await, till.run_text(&["invite"]).await);
     sue.run_line(format!("join {used_invite}")).await;
+    // A standby would take a pause of the till for its loss, and open a further stall. So would `stall price` below.
+    drop(sue);
     let sam = start_customer(&network, "Sam", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
     let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
     let position = ada.run_line(format!("buy {code} 8")).await["position"].take();
@@ -25,7 +29,7 @@ async fn change_roles(code_line: &str, used_invite_code: &str) {
     sam.expect_error(&["join", &used_invite], used_invite_code).await;
 
     sam.run_line(format!("join {}", till.run_text(&["invite"]).await)).await;
-    sam.run_line("stall price 4.50").await;
+    sam.connect_group().await.create_price_code(NewPrice { amount: 450, with_ledger: false }).await.unwrap();
     sam.run_line(format!("refund {position} 1")).await;
     sam.run_line("leave").await;
 

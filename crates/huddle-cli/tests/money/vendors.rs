@@ -1,8 +1,11 @@
 //! A stall with a vendor identity, from the operator's list of vendors to the payout.
 
+use huddle_api::NewPrice;
 use huddle_engine::Request;
+use nix::sys::signal::Signal;
 
 use crate::common::{Network, wait_until};
+use crate::retries::send_signal;
 use crate::support::{Operator, start_customer};
 
 #[tokio::test]
@@ -20,10 +23,14 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     assert_eq!(till.run_line(format!("stall open {}", vendor["vendor"])).await["group_id"], opened["group_id"]);
     staff.run_line(format!("join {} --name Sam", till.run_text(&["invite"]).await)).await;
 
-    let price = staff.run_line("stall price 12,50").await;
-    let code = price["code"].as_str().unwrap();
+    let price =
+        staff.connect_group().await.create_price_code(NewPrice { amount: 1250, with_ledger: false }).await.unwrap();
+    let code = &price.code;
+    // A standby would take a pause of the till for its loss, and open a further stall.
+    staff.run_line("sleep").await;
     assert_eq!(customer.expect_rejection(format!("buy {code} 1")).await, "invalid_argument");
     let position = customer.run_line(format!("buy {code} 12.50")).await["position"].take();
+    staff.run_line("wake").await;
     wait_until(async || staff.run_line("stall sales").await["entries"][0]["position"] == position).await;
     staff.run_line(format!("refund {position} 2.50")).await;
     let sales = staff.run_line("stall sales").await["entries"].take();
@@ -32,7 +39,7 @@ async fn staff_refund_and_reopen_and_the_vendor_is_paid_for_both_stalls() {
     let newest = staff.run_line("stall sales --limit 1").await;
     let older = staff.run_line(format!("stall sales --before {}", newest["next_cursor"])).await;
     assert_eq!([&newest["entries"][0], &older["entries"][0]], [&sales[0], &sales[1]]);
-    assert_eq!(sales[1]["reference"], price["reference"]);
+    assert_eq!(sales[1]["reference"], price.reference);
     assert_eq!(customer.expect_rejection("stall reopen").await, "customer_only");
 
     drop(till);
@@ -155,4 +162,20 @@ async fn successor_is_not_the_default_on_a_device_that_took_over_the_vote() {
     kim.run_line("stall reopen").await;
     sam.run_line(format!("join {}", kim.run_text(&["invite"]).await)).await;
     sam.expect_error(&["dissolve"], "ambiguous_group").await;
+}
+
+/// Bug 3440.
+#[tokio::test]
+async fn price_code_of_a_standby_is_paid_also_if_the_till_is_paused() {
+    let (operator, network) = (Operator::create().await, Network::start().await);
+    let customer = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
+    let (till, staff) = (network.start_phone("Till").await, network.start_phone("Sam").await);
+    till.run_json(&["stall", "open", &operator.run_text("issuer vendor Tacos --key issuer.key").await]).await;
+    staff.run_line(format!("join {} --name Sam", till.run_text(&["invite"]).await)).await;
+    for is_paused in [false, true, false] {
+        send_signal(&till, if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT });
+        let price = staff.run_line("stall price 12,50").await;
+        customer.run_line(format!("buy {} 12.50", price["code"].as_str().unwrap())).await;
+    }
+    assert_eq!(customer.run_line("ticket list").await[0]["remaining"], 1250);
 }

@@ -23,6 +23,7 @@ import {
 /** @import { Page } from "playwright-core" */
 
 const POLL_INTERVAL_MS = 200;
+const MAX_STALL_COUNT = 3;
 /** A datagram with a `Hello` or a clock query has up to 90 bytes, and one with a signed purchase at least 170. */
 export const MAX_QUERY_BYTES = 150;
 
@@ -269,6 +270,27 @@ export async function showPriceCode(page, amount) {
   await clickButton(page, "Charge");
   await submitForm(page, { Amount: amount });
   return page.getByRole("textbox", { name: "Price code" }).inputValue();
+}
+
+/**
+ * Opens a stall whose second staff device shows a price code of the till. If a loaded machine pauses the till for 2 s, the code is
+ * rightly one of a failover stall, and the stall is replaced.
+ * @param {TestContext} context
+ * @param {string} amount
+ * @returns {Promise<Awaited<ReturnType<typeof openStall>> &
+ *   {staff: Device, page: Page, priceCode: string, joinDurationMs: number}>}
+ */
+export async function showTillPriceCode(context, amount) {
+  for (let attemptCount = 0; attemptCount < MAX_STALL_COUNT; attemptCount++) {
+    const stall = await openStall(context);
+    const [staff, joinStartMs] = [await stall.addDevice(), performance.now()];
+    await staff.runLine(`join ${await stall.till.runLine("invite")} --name=Sam`);
+    const [joinDurationMs, page] = [performance.now() - joinStartMs, await staff.openWallet()];
+    const priceCode = await showPriceCode(page, amount);
+    if ((await staff.runJson("groups")).length === 1) return { ...stall, staff, page, priceCode, joinDurationMs };
+    context.diagnostic("the till was paused, so the stall is replaced");
+  }
+  throw new Error(`each of ${MAX_STALL_COUNT} stalls failed over beside its running till`);
 }
 
 /**

@@ -7,7 +7,7 @@ import {
   MAX_QUERY_BYTES,
   openStall,
   payCode,
-  showPriceCode,
+  showTillPriceCode,
   waitForDialogText,
   waitForText,
   waitUntil,
@@ -57,11 +57,8 @@ async function retryOrder(page, code, amount) {
 }
 
 test("the retry of an unsigned payment replaces it, and a price code of a lost till says so on both screens", async (context) => {
-  const { till, staff, customer, code } = await openStallWithStandby(context);
-  const [page, staffPage] = [await customer.openWallet(), await staff.openWallet()];
-  const status = await staff.runJson("status");
-  await staffPage.route("**/serving-stall", (route) => route.fulfill({ json: status }), { times: 1 });
-  const priceCode = await showPriceCode(staffPage, "8");
+  const { till, customer, code, page: staffPage, priceCode } = await showTillPriceCode(context, "8");
+  const page = await customer.openWallet();
   await till.killNode();
   await customer.runLine(`buy ${priceCode} 8 --no-wait --lapse-after=600`);
   await waitForText(page, "has taken nothing yet");

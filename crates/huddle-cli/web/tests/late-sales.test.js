@@ -3,86 +3,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { openStall, showPriceCode, waitForDialogText, waitForText, waitUntil } from "./devices.js";
-import { clickButton, readOrder, saveScreenshot, submitForm, TIMEOUT_MS, waitForItem } from "./harness.js";
+import { waitForDialogText, waitForText, waitUntil } from "./devices.js";
+import { clickButton, readOrder, saveScreenshot, submitForm, waitForItem } from "./harness.js";
+import { createLateSale, createLateSaleOfRunningSeller, isRefundedInFull, REFUND_DELAY_MS } from "./late-sales.js";
 
-/** @import { TestContext } from "node:test" */
-/** @import { Device } from "./devices.js" */
-
-const LAPSE_AFTER_S = 5;
-/** The group's clock is truncated to seconds, and so is the time by which the seller extrapolates it. */
-const CLOCK_ROUNDING_S = 3;
-const REFUND_DELAY_MS = 300_000;
 const MIN_RESUMED_DELAY_MS = 60_000;
-
-/**
- * Pays 9.00. On a loaded machine the purchase can lapse, and is then repeated with a new id. A pending one keeps its id.
- * @param {Device} customer
- * @param {string} priceCode
- * @returns {Promise<void>}
- */
-function payBeforeDeadline(customer, priceCode) {
-  let lapseCount = 0;
-  return waitUntil(async () => {
-    const line = `buy ${priceCode} 9 --id=order-${lapseCount} --lapse-after=${LAPSE_AFTER_S}`;
-    /** @type {import("../common/http.js").Schemas["SubmissionView"]} */
-    const { state, reason } = await customer.runJson(line).catch((error) => JSON.parse(error.stdout));
-    if (reason === "lapsed") lapseCount++;
-    else assert.match(state, /^(applied|pending)$/, `reason: ${reason}`);
-    return state === "applied";
-  });
-}
-
-/**
- * A second staff device shows a price code of 9.00, and is out of range from before its payment until after its deadline.
- * @param {TestContext} context
- */
-async function createLateSale(context) {
-  const { till, customer, addDevice } = await openStall(context);
-  const seller = await addDevice();
-  const joinStartMs = performance.now();
-  await seller.runLine(`join ${await till.runLine("invite")} --name=Sam`);
-  // The seller reads the group's clock from a block of its join, which can be this old when it executes.
-  const maxClockLagMs = performance.now() - joinStartMs;
-  const page = await seller.openWallet();
-  // If the till took 1.5 s to answer, the code would be of a failover stall on the seller, which is isolated below.
-  const status = await seller.runJson("status");
-  await page.route("**/serving-stall", (route) => route.fulfill({ json: status }));
-  const priceCode = await showPriceCode(page, "9");
-  seller.isIsolated = true;
-  await payBeforeDeadline(customer, priceCode);
-  await setTimeout((LAPSE_AFTER_S + CLOCK_ROUNDING_S) * 1000 + maxClockLagMs);
-  seller.isIsolated = false;
-  await waitForDialogText(page, "Late, do not serve");
-  assert.equal(await page.locator(".order.final").count(), 0);
-  return { till, seller, customer, page };
-}
-
-/**
- * Like `createLateSale`. A seller whose process was stopped only warns, so a stall is replaced if its seller has recorded
- * such a pause and refunds nothing.
- * @param {TestContext} context
- * @returns {ReturnType<typeof createLateSale>}
- */
-async function createLateSaleOfRunningSeller(context) {
-  for (const signal = AbortSignal.timeout(5 * TIMEOUT_MS); ; signal.throwIfAborted()) {
-    const stall = await createLateSale(context);
-    const groupPath = `/v1/groups/${(await stall.seller.runJson("status")).group_id}`;
-    const [sale] = await (await stall.seller.callApi("GET", `${groupPath}/late-sales`)).json();
-    const { counters } = await (await stall.seller.callApi("GET", `${groupPath}/metrics`)).json();
-    if (sale.late_sale.is_refund_automatic || !counters.engine_long_pauses) return stall;
-    context.diagnostic("the seller was paused, so the stall is replaced");
-  }
-}
-
-/**
- * @param {Device} customer
- * @returns {Promise<boolean>} Whether its ticket has its whole value after it has asked the stall for refunds.
- */
-async function isRefundedInFull(customer) {
-  await customer.runLine("wake");
-  return (await customer.runJson("ticket list"))[0].remaining === 5000;
-}
 
 test("the seller refunds a late sale when its delay ends, which a step of its clock does not bring forward", async (context) => {
   const { till, seller, customer, page } = await createLateSaleOfRunningSeller(context);

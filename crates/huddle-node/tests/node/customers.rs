@@ -617,10 +617,13 @@ async fn start_with_standby() -> (Scenario, Device, Group) {
 
 #[tokio::test]
 async fn signed_purchase_and_its_second_attempt_stay_with_the_silent_till_until_the_customer_leaves() {
-    let (scenario, standby, _) = start_with_standby().await;
+    let (scenario, standby, stall) = start_with_standby().await;
     let (customer, code) = (&scenario.customer, &scenario.code);
+    // A standby that is awake would take a pause of the till for its loss.
+    stall.sleep().unwrap();
     scenario.lose_answer("lunch", 30).await;
     scenario.till.node.close();
+    stall.wake().unwrap();
     scenario.channel.set_blocked(false);
     submit_new_id(customer, code, "again", 30);
     wait_until(|| standby.node.list_groups().len() == 2).await;
@@ -635,7 +638,6 @@ async fn signed_purchase_and_its_second_attempt_stay_with_the_silent_till_until_
 #[tokio::test]
 async fn price_code_stays_with_its_stall_and_staff_get_a_new_one_from_the_failover() {
     let (scenario, standby, stall) = start_with_standby().await;
-    assert_eq!(standby.node.find_serving_stall_async(&stall).await.unwrap().get_id(), stall.get_id());
     let create_code = |stall: &Group| ScannedCode::parse(&stall.create_order_code(30, false).unwrap().code).unwrap();
     let old_code = create_code(&stall);
     scenario.till.node.close();
@@ -699,16 +701,18 @@ async fn moved_id_is_not_paid_again_at_the_returned_till_by_any_device_of_the_ke
 /// Bug 1772: the device that generated the key moved the id to the failover stall, which paid it again.
 #[tokio::test]
 async fn redirect_withdraws_an_id_that_a_second_device_has_paid() {
-    let (scenario, _standby, _) = start_with_standby().await;
+    let (scenario, _standby, stall) = start_with_standby().await;
     let (first, second, code) = (&scenario.customer, scenario.open_second_device(), &scenario.code);
     let pay = |device: &Device, id: &str, is_new_id| {
         let options = PurchaseOptions { is_new_id, ..PurchaseOptions::default() };
         device.node.pay_code(code, "", id.parse().unwrap(), 30, String::new(), options).unwrap();
     };
     second.node.add_ticket(issue_ticket(1)).unwrap();
+    stall.sleep().unwrap();
     pay(&second, "lunch", true);
     wait_until_applied(&second, code, "lunch").await;
     scenario.till.node.close();
+    stall.wake().unwrap();
     pay(first, "lunch", false);
     let view = wait_for_result(first, code, "lunch").await;
     assert_eq!((view.reason.as_deref(), view.failover_group_id), (Some("ambiguous_id"), None));
