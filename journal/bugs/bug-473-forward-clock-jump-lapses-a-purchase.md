@@ -15,3 +15,5 @@ tried: it has the same fault meanwhile, and a busy stall has no such moment. A s
 under one id failed as attempt 3 of bug 558.
 
 **Test.** `purchase_applies_immediately_after_the_clock_of_the_till_is_set_forward`, which is expected to fail.
+
+A customer cannot help: it signs before any device has told it of the jump. Hiding the jump only for the 2 s in which an earlier answer is used was considered. A purchase that waited during a pause of both devices arrives within those 2 s, so it has the fault of the attempt.

@@ -141,6 +141,11 @@ impl Presence {
         }
     }
 
+    /// Ends the presence, because the group's clock may have jumped since its reading.
+    pub fn expire_confirmation(&mut self) {
+        self.confirmation.take_if(|(_, service)| *service == Service::Available);
+    }
+
     /// Returns whether the stall had dissolved when it was last heard.
     pub fn is_dissolved(&self) -> bool {
         matches!(self.confirmation, Some((_, Service::Dissolved)))

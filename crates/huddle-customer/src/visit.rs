@@ -8,8 +8,8 @@ use std::time::Duration;
 use huddle_link::{CustomerInput, CustomerLink, LinkError};
 use huddle_types::{
     Destination, GroupId, Hash, Instant, Medium, PaymentSource, PeerId, PublicKey, PurchaseId, PurchaseTerms,
-    ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult, SecretKey, Signature, SourceStatus, StallCode,
-    TicketRevocation, Transmit, Verifier, codec,
+    Rejection, ResultShare, SaleId, SaleReceipt, SaleRequest, SaleResult, SecretKey, Signature, SourceStatus,
+    StallCode, TicketRevocation, Transmit, Verifier, codec,
 };
 use rand::rngs::ChaCha20Rng;
 use rand::seq::IndexedRandom;
@@ -480,6 +480,9 @@ impl Visit {
             if let Output::Answered { result: SaleResult::Applied { .. }, receipt, .. } = &output {
                 self.known_sources.extend(receipt.request.terms.draws.iter().map(|draw| draw.source));
                 self.revocations.retain(|_| inquiry.submitted_at.is_none());
+            }
+            if let Output::Answered { result: SaleResult::Rejected { reason: Rejection::Lapsed, .. }, .. } = &output {
+                self.presence.expire_confirmation();
             }
             self.outputs.push_back(output);
         }

@@ -427,21 +427,28 @@ fn history_of_a_visit_is_neither_current_nor_exported_on_a_device_with_an_older_
     assert_eq!(result.unwrap().unwrap_err().get_code(), "log_unavailable");
 }
 
+/// Returns how many of twelve purchases lapse just after two voters with fast clocks and a third have joined.
+fn count_lapses_after_fast_voters_join(seed: u64) -> usize {
+    let mut shop = Shop::open_with_radio(seed, RadioConfig { loss: 0.2, ..RadioConfig::default() }, 1, &[5000]);
+    for offset_s in [120, 130, 0] {
+        let user = crate::setup::add_user(&mut shop.world, Some(0));
+        shop.set_clock_offset(user, offset_s * 1000);
+        crate::actions::membership::join_group_as(&mut shop.world, user, STALL);
+        shop.advance_seconds(1);
+    }
+    (0..12).filter(|index| shop.buy_with_printed_code(&format!("order{index}"), 1) == "lapsed").count()
+}
+
 #[test]
 #[should_panic(expected = "bug 2629")]
 fn purchase_does_not_lapse_just_after_voters_with_fast_clocks_have_joined() {
-    for seed in 0..16 {
-        let mut shop = Shop::open_with_radio(seed, RadioConfig { loss: 0.2, ..RadioConfig::default() }, 1, &[5000]);
-        for offset_s in [120, 130, 0] {
-            let user = crate::setup::add_user(&mut shop.world, Some(0));
-            shop.set_clock_offset(user, offset_s * 1000);
-            crate::actions::membership::join_group_as(&mut shop.world, user, STALL);
-            shop.advance_seconds(1);
-        }
-        for index in 0..12 {
-            assert_ne!(shop.buy_with_printed_code(&format!("order{index}"), 1), "lapsed", "bug 2629: seed {seed}");
-        }
-    }
+    (0..16).for_each(|seed| assert_eq!(count_lapses_after_fast_voters_join(seed), 0, "bug 2629: seed {seed}"));
+}
+
+#[test]
+fn customer_whose_purchase_has_lapsed_reads_the_clock_again() {
+    let counts = Vec::from_iter((0..16).map(count_lapses_after_fast_voters_join));
+    assert!(counts.iter().all(|&count| count <= 1), "{counts:?}");
 }
 
 /// Seed 105009451 of bug 1595.
