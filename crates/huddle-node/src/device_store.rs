@@ -14,6 +14,7 @@ mod tables;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -95,16 +96,22 @@ impl DeviceStore {
         let mut tables = Tables::from_rows(&rows);
         let (mut export, exported_rows) =
             Replica::open_export(data_directory.join(EXPORT_FILE_NAME), &mut interner, &mut rows);
-        let mut exported_tables = Tables::from_rows(&exported_rows);
+        let mut exported_tables = Tables::from_rows(exported_rows.iter().filter(|row| !row.is_answered_purchase()));
         let imported_rows = tables.import_rows(exported_rows);
         let has_moved_here = !imported_rows.is_empty();
         if let Ok(primary) = &mut primary {
             primary.queue_rows(&imported_rows);
-            rows.extend(imported_rows);
-            rows.retain(|row| exported_tables.insert_row(row));
+            // A merge takes an answered purchase as it is, so the export has it.
+            let (receipts, others): (Vec<_>, _) = imported_rows.into_iter().partition(Row::is_answered_purchase);
+            let exported_keys = HashSet::<_>::from_iter(receipts.into_iter().map(|row| row.encode_key()));
+            rows.retain(|row| !exported_keys.contains(&row.encode_key()));
+            rows.extend(others);
+            rows.retain(|row| row.is_answered_purchase() || exported_tables.insert_row(row));
             export.queue_rows(&rows);
         }
         let mut files = Files { primary, export: Some(export), lock_file };
+        // Whatever a failure leaves stays queued.
+        _ = files.iter_replicas().try_for_each(Replica::write_in_chunks);
         if let Err(error) = files.write_replicas(&[], Durability::Synced) {
             tracing::warn!(%error, "failed to write the device store");
         }

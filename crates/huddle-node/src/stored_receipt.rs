@@ -153,6 +153,18 @@ mod tests {
     }
 
     #[test]
+    fn either_file_restores_more_receipts_than_one_transaction_holds() {
+        let (directories, [receipt, ..]) = (Directories::create(), create_receipts());
+        let rows = Vec::from_iter((0..2100).map(|index| create_row(index, &receipt)));
+        directories.open_store().commit_rows(&rows).unwrap();
+        let [primary, export] = directories.get_replica_paths();
+        for path in [&primary, &export, &primary] {
+            std::fs::remove_file(path).unwrap();
+            assert_shared_parts(&directories.open_store(), &vec![receipt.clone(); rows.len()]);
+        }
+    }
+
+    #[test]
     fn store_holds_each_common_part_once_also_after_a_restart_with_either_file() {
         let (directories, receipts) = (Directories::create(), create_receipts());
         let store = directories.open_store();

@@ -15,6 +15,8 @@ const ROWS: Table<Vec<u8>, Row> = Table::new("device.rows");
 /// The variants from [`FIRST_LATER_VARIANT`] on. Release 0.5.0 would report one in [`ROWS`] as corruption.
 const LATER_ROWS: Table<Vec<u8>, Row> = Table::new("device.later_rows");
 const FIRST_LATER_VARIANT: u8 = 16;
+/// A transaction holds its encoded rows in memory, and a receipt has up to about 5 kB.
+const MAX_CHUNK_ROW_COUNT: usize = 1024;
 
 /// What a write must survive.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -123,6 +125,24 @@ impl Replica {
 
     pub fn has_queued_rows(&self) -> bool {
         !self.queued_rows.is_empty()
+    }
+
+    /// Writes the rows of a merge in several transactions, if they have many receipts. The first has all other rows, so the file never
+    /// holds a purchase without its ticket's usage or the mark of the import. The other file has the rest for the next start.
+    pub fn write_in_chunks(&mut self) -> Result<()> {
+        let has_receipt = |row: &Option<Row>| row.as_ref().is_some_and(Row::is_answered_purchase);
+        if self.queued_rows.values().filter(|row| has_receipt(row)).count() <= MAX_CHUNK_ROW_COUNT {
+            return self.write_rows(&[], Durability::Synced);
+        }
+        let mut receipts = Vec::from_iter(self.queued_rows.extract_if(.., |_, row| has_receipt(row))).into_iter();
+        loop {
+            let result = self.write_rows(&[], Durability::Synced);
+            if result.is_err() || receipts.len() == 0 {
+                self.queued_rows.extend(receipts);
+                return result;
+            }
+            self.queued_rows.extend(receipts.by_ref().take(MAX_CHUNK_ROW_COUNT));
+        }
     }
 
     /// Writes the queued rows and `rows` atomically. After an error the file may hold `rows`, until the next write that

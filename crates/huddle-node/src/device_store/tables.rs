@@ -150,6 +150,11 @@ impl Row {
         }
     }
 
+    /// Returns whether it holds a receipt. Only such rows are both large and many.
+    pub fn is_answered_purchase(&self) -> bool {
+        matches!(self, Self::Purchase(_, record) if record.get_result().is_some())
+    }
+
     /// Returns bytes that are equal exactly for rows of which one replaces the other. The first is the variant's index.
     pub fn encode_key(&self) -> Vec<u8> {
         match self {
@@ -235,9 +240,9 @@ fn replace_value<K: Ord, V: Clone + PartialEq>(map: &mut BTreeMap<K, V>, key: K,
 }
 
 impl Tables {
-    pub(super) fn from_rows(rows: &[Row]) -> Self {
+    pub(super) fn from_rows<'a>(rows: impl IntoIterator<Item = &'a Row>) -> Self {
         let mut tables = Self::default();
-        rows.iter().for_each(|row| _ = tables.insert_row(row));
+        rows.into_iter().for_each(|row| _ = tables.insert_row(row));
         tables
     }
 
