@@ -6,5 +6,6 @@
 - **Cause.** The command inferred from a batch without marks that nothing was sold.
 - **Fix.** `gate close` marks each unsold ticket `closed`, which ends the batch's sales, and `--add-unsold` refuses a batch with an unsold ticket that lacks the mark. Every copy of a closed batch marks all sales.
   `gate close` requires the counted takings and refuses any difference from the journal, so it also refuses old copies.
-- **Limit.** Closing a copy does not stop the gate. If the operator does so, with a `--drawer` that equals the copy's sales, the gate's other sales are blocked.
+  Files without a sale, as the operator's own copies are, also need `--never-used`.
+- **Limit.** Closing a later copy does not stop the gate. With a `--drawer` that equals the copy's sales, the gate's other sales are blocked: the command has the same input as if the gate had sold no more. `copy_that_is_closed_with_its_own_sales_blocks_no_later_sale` is expected to fail.
 - **Test.** `batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket`. Without the fix, `--add-unsold` exits with 0 and blocks all three tickets.

@@ -335,6 +335,9 @@ pub enum GateCommand {
         /// The counted takings; the batch stays open if they differ from the sales, as they do for old copies
         #[arg(long = "drawer", value_name = "AMOUNT")]
         counted_amount: String,
+        /// Confirm that no gate has sold from this batch; files without a sale are usually the operator's copies
+        #[arg(long = "never-used")]
+        is_never_used: bool,
     },
 }
 
@@ -351,13 +354,15 @@ impl GateCommand {
                     .with_context(|| describe_recorded_sale(&key))
             }
             Self::Report { files, counted_amount } => report_drawer(context, &files, counted_amount.as_deref()),
-            Self::Close { files, counted_amount } => close_batch(context, &files, &counted_amount),
+            Self::Close { files, counted_amount, is_never_used } => {
+                close_batch(context, &files, &counted_amount, is_never_used)
+            }
         }
     }
 }
 
 /// Marks each unsold ticket as closed, if `counted_amount` equals the sum of the sales.
-fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str) -> Result<()> {
+fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str, is_never_used: bool) -> Result<()> {
     let _lock = lock_drawer(&files.journal_file)?;
     let mut drawer = Drawer::read_verified(&files.batch_file, &files.journal_file, None)?;
     let currency = drawer.get_currency().clone();
@@ -370,6 +375,9 @@ fn close_batch(context: &Context, files: &GateFiles, counted_amount: &str) -> Re
          only if the gate sells from these files and the cash is wrong, pass the sum of the sales"
     );
     ensure!(counted == sold, build_error("invalid_argument", message));
+    let message = "--journal has no sale, so these may be copies of the files that a gate sells from; close those, or pass \
+                   --never-used if no gate has sold from this batch";
+    ensure!(sold > 0 || is_never_used || !drawer.closed_keys.is_empty(), build_error("invalid_argument", message));
     drawer.closed_keys = drawer.iter_unsold().map(|entry| entry.ticket.key).collect();
     OutputFile::stage_locked(&files.batch_file, &drawer.encode_batch(None))?.rename_file()??;
     let unsold_count = drawer.closed_keys.len();

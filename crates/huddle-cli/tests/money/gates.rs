@@ -187,3 +187,43 @@ async fn batch_and_journal_that_were_copied_before_a_sale_block_no_sold_ticket()
     assert!(operator.read_csv("huddle-decisions.csv").iter().all(|row| sold_keys.iter().all(|key| *key != row["id"])));
     get_error_message(operator.run_command(format!("gate sell 20 {FILES}")).await, "sold_out");
 }
+
+/// Bug 1811.
+#[tokio::test]
+async fn batch_without_a_sale_is_closed_only_if_it_is_confirmed_as_never_used() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    let line = format!("gate close {FILES} --drawer 0");
+    assert!(get_error_message(operator.run_command(&line).await, "invalid_argument").contains("--never-used"));
+    get_error_message(operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await, "invalid_argument");
+    assert_eq!(operator.run_command(format!("{line} --never-used")).await.expect_json(0)["unsold_count"], 3);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 1811")]
+async fn copy_that_is_closed_with_its_own_sales_blocks_no_later_sale() {
+    let operator = Operator::create().await;
+    issue_batch(&operator, "3x20").await;
+    operator.run_command(format!("gate sell 20 {FILES}")).await.expect_json(0);
+    for name in ["ann.csv", "journal.csv"] {
+        std::fs::copy(operator.get_path(name), operator.get_path(&format!("gate-{name}"))).unwrap();
+    }
+    let sale = operator.run_command("gate sell 20 --batch gate-ann.csv --journal gate-journal.csv --json").await;
+    let key = sale.expect_json(0)["ticket_key"].take();
+    operator.run_command(format!("gate close {FILES} --drawer 20")).await.expect_json(0);
+    operator.run_command(format!("{BLOCK_UNSOLD} ann.csv")).await.expect_json(0);
+    assert!(operator.read_csv("huddle-decisions.csv").iter().all(|row| key != row["id"]), "bug 1811");
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 1660")]
+async fn gate_sells_no_ticket_that_was_blocked_by_its_key() {
+    let (operator, gate) = (Operator::create().await, Operator::create().await);
+    issue_batch(&operator, "1x20").await;
+    for name in ["ann.csv", "journal.csv"] {
+        std::fs::copy(operator.get_path(name), gate.get_path(name)).unwrap();
+    }
+    let key = operator.read_csv("ann.csv")[0]["ticket_key"].clone();
+    operator.run_text(format!("issuer block {key} --key issuer.key")).await;
+    assert_ne!(gate.run_command(format!("gate sell 20 {FILES}")).await.exit_code, 0, "bug 1660");
+}
