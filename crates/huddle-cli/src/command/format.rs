@@ -54,7 +54,20 @@ pub fn append_copy_notice(text: &str, status: &Status) -> String {
     } else {
         ""
     };
-    format!("{text}{notice}")
+    let is_selling =
+        status.stall.is_some() && !status.is_customer && matches!(status.phase, Phase::Voting | Phase::Following);
+    format!("{text}{notice}{}", describe_sales_limit(status.log_head.length).filter(|_| is_selling).unwrap_or_default())
+}
+
+/// Returns a warning if a stall with `log_length` may soon dissolve. Each entry of its sales index has a record in the log.
+fn describe_sales_limit(log_length: u64) -> Option<String> {
+    let limit = u64::from(huddle_ledger::MAX_SALES_INDEX_LENGTH);
+    (log_length >= limit / 5 * 4).then(|| {
+        format!(
+            "\nThis stall has {log_length} entries, and dissolves after {limit} requests and refunds. Before that, run \
+             `huddle dissolve`, open a new stall and print its code."
+        )
+    })
 }
 
 /// Says why nothing becomes final at this node, if the status shows a cause.
@@ -87,4 +100,13 @@ pub fn describe_wait_reason(status: &Status) -> Option<String> {
             format!("No quorum: {needed_count} more {noun} needed. Missing: {}.", missing.join(", "))
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn staff_are_warned_well_before_the_sales_index_is_full() {
+        assert_eq!(super::describe_sales_limit(399_999), None);
+        assert!(super::describe_sales_limit(400_000).unwrap().contains("dissolves after 500000"));
+    }
 }

@@ -283,7 +283,7 @@ pub async fn leave_group(context: &Context, wait: WaitOptions) -> Result<()> {
     }
 }
 
-/// Delete this device's files of a group that it has left or is leaving, or that is an archive, or has ended, halted or failed to open
+/// Delete this device's files of a group that it has left or is leaving, or that is an archive, has ended or halted for good, or has a damaged store
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  huddle statement --group Ride --output ride.json\n  \
                         huddle delete --group Ride --discard-records")]

@@ -32,6 +32,17 @@ const ONLY_COPY_NOTICE = {
   text: "If it is lost, you are paid only for saved statements and customers’ receipts. Add a second staff device.",
 };
 
+/** Four fifths of the length of the sales index at which the ledger dissolves a stall. */
+const LONG_LOG_LENGTH = 400_000;
+
+/** @type {Notice} */
+const SALES_LIMIT_NOTICE = {
+  tone: "pending",
+  icon: "warning",
+  title: "This stall is nearly full",
+  text: "It closes by itself after 500,000 payments and refunds. Close it before that, open a new one and print its code.",
+};
+
 /** @type {Notice} */
 const CLOSING_NOTICE = {
   tone: "pending",
@@ -197,6 +208,11 @@ export function createNotices(group) {
     ...(status.is_customer ? createTicketNotices(group.ticketList) : []),
     group.counters.some((each) => each.status.holds_only_copy && each.isOpen())
       ? createNotice(ONLY_COPY_NOTICE)
+      : undefined,
+    status.stall &&
+    !status.is_customer &&
+    group.counters.some((each) => each.status.log_head.length >= LONG_LOG_LENGTH && each.isOpen())
+      ? createNotice(SALES_LIMIT_NOTICE)
       : undefined,
     createWithdrawalNotice(group),
     createJoinRefusalNotice(group),
