@@ -34,7 +34,7 @@ fails it with and without the list. Its seed 1712 found a fault in the new code:
 
 ## Without the list
 
-The totals give the advance exactly, and only a lower bound on each member's share. The rest was paid, and shown as the founder's overpayment (2741).
+The totals give only lower bounds on the advance and on each member's share. The rest was paid, and shown as the founder's overpayment (2741).
 
 | Option | Result |
 | --- | --- |
@@ -42,8 +42,9 @@ The totals give the advance exactly, and only a lower bound on each member's sha
 | Reserve the rest once, from the members that have gained | If the guess is wrong, the real recipient is paid, and a later list releases the bystander too. |
 | **Reserve it from every member, up to all that it has received** | Chosen. Unlike 2810, nobody bears it: a later batch with the list pays it. |
 
-The model now requires that members' unpaid balances cover the advance, both before and after a second final batch with the list. Its seed 208 then found another wrong amount:
-a founder with its own top-ups got takings as unspent top-ups, without commission, because the estimate of its spending was too low. That commission is reserved too.
+The model now requires that members' unpaid balances cover the advance, both before and after a second final batch with the list. Its seed 208 refuted two assumptions.
+The estimate of the founder's spending is no upper bound, so takings were paid as its own unspent top-ups, without commission; that commission is reserved too. And the totals do not give the
+advance exactly, because a member's refund looks like one from the takings.
 
 ## Conservation per stall
 

@@ -18,7 +18,9 @@ Each figure is one run, on a machine with a load average of about 200.
 
 Without a restart, a new customer had 159 MB after 11,000 purchases before the fix, and 54 MB after it.
 
-**Open.** Memory still grows, by 2.8 kB per purchase and 3.7 after a restart, and purchases that are made one at a time have no shares in common. The first start after a move
-buffers all rows for one transaction. Each row on disk still has the whole chain, which release 0.5.0 must be able to read: each file had 177 MB.
-Reading receipts from the file on demand would bound the memory. It was not built, because each change of a purchase rewrites its row from memory, also while
+A first start after a move then still built the tables twice, and buffered all rows for one transaction. It now writes the receipts 1,024 at a time, after all other rows.
+With 20,160 purchases of the same kind, in three alternating runs, its peak fell from 208 to 209 MB to 115 MB. A start with both files took 94 and 93 MB.
+
+**Open.** Memory still grows, by 2.8 kB per purchase and 3.7 after a restart, and purchases that are made one at a time have no shares in common. `memory_of_a_customer_does_not_grow_with_its_purchases` is expected to fail. Each row on disk still has the whole chain, which release 0.5.0 must be able to read: each file had 177 MB.
+Reading receipts from the file on demand would still leave each purchase's record, request and indices. It was not built, because each change of a purchase rewrites its row from memory, also while
 the file is unavailable.

@@ -60,8 +60,7 @@ fn compute_advance(group: &GroupSettlement, batch: &PayoutBatch, decrease: i128)
 /// Returns the part of its own top-ups that the founder of `group` may have spent, beyond the part that counts as spent.
 fn compute_doubtful_deposits(group: &GroupSettlement) -> i128 {
     let Some(founder) = group.find_account(FOUNDER) else { return 0 };
-    let max_spending = group.history.get_max_founder_spending().min(founder.spent.into());
-    (max_spending.min(founder.deposited) - group.compute_spent_deposits()).max(0)
+    (group.history.get_max_founder_spending().min(founder.deposited) - group.compute_spent_deposits()).max(0)
 }
 
 /// Finds the account nearest to the founder that `can_bear` anything. Returns it, and the edges to it as payer and index.
@@ -108,8 +107,9 @@ pub(crate) fn offset_spent_takings(
         };
         let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
         let commission = rate.compute_commission(takings + compute_doubtful_deposits(group));
-        let amount = commission - rate.compute_commission(takings);
-        reservations.extend(find_member(lines, FOUNDER).map(|(target, _)| (target, group.group, amount)));
+        let (doubtful_commission, own_line) =
+            (commission - rate.compute_commission(takings), find_member(lines, FOUNDER));
+        reservations.extend(own_line.map(|(target, _)| (target, group.group, doubtful_commission)));
         // Release 0.5 paid the takings in a line without a group.
         let find_takings =
             |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
@@ -142,8 +142,9 @@ pub(crate) fn offset_spent_takings(
             *lines[target].borne.entry(group.group).or_default() += amount;
         }
         let overpayment: i128 = sources.into_iter().flatten().map(|index| lines[index].compute_overpayment()).sum();
+        let max_overpayment = overpayment + (doubtful_commission - own_line.map_or(0, |(_, balance)| balance)).max(0);
         for (member, receipts) in flows.max_receipts {
-            let amount = receipts.min(max_remainder).min(overpayment);
+            let amount = receipts.min(max_remainder).min(max_overpayment);
             let target = find_member(lines, member);
             reservations.extend(target.map(|(target, balance)| (target, group.group, amount.min(balance))));
         }

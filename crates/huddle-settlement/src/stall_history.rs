@@ -143,9 +143,10 @@ impl StallHistory {
         let flows = match (&self.members, start_totals) {
             _ if self.has_all_transfers => return self.sum_transfers(start),
             (Some(members), Some(start_totals)) => estimate_flows(members, start, start_totals),
-            _ => NetFlows { max_founder_outflow: self.compute_max_payments(start), ..NetFlows::default() },
+            _ => NetFlows { max_founder_outflow: i128::MAX, ..NetFlows::default() },
         };
-        NetFlows { max_receipts: self.receipts.clone(), ..flows }
+        let max_founder_outflow = flows.max_founder_outflow.min(self.compute_max_payments(start));
+        NetFlows { max_founder_outflow, max_receipts: self.receipts.clone(), ..flows }
     }
 
     /// Returns an upper bound on the founder's payments from `start` on.
@@ -188,5 +189,7 @@ fn estimate_flows(members: &[MemberTotals], start: Position, start_totals: &BTre
     let payees =
         members.iter().map(|each| (each.id, compute_gain(each) - loss_total)).filter(|&(_, amount)| amount > 0);
     let (founder_outflow, by_payer) = (members.iter().map(compute_gain).sum(), [(FOUNDER, payees.collect())].into());
-    NetFlows { founder_outflow, by_payer, max_founder_outflow: founder_outflow, max_receipts: Vec::new() }
+    // The gains count each refund of an earlier payment as the takings', although a member may have paid it.
+    let refunded: i128 = members.iter().map(|each| each.net_transfers - each.compute_net_total(start)).sum();
+    NetFlows { founder_outflow, by_payer, max_founder_outflow: founder_outflow + refunded, max_receipts: Vec::new() }
 }

@@ -68,6 +68,7 @@ struct Model {
     rate_percent: i128,
     balances: [i128; ACCOUNT_COUNT],
     founder_top_ups: i128,
+    refunded_takings: i128,
     payments: Vec<Payment>,
     /// The takings at the last paying batch. The next two fields count from there.
     paid_takings: i128,
@@ -102,6 +103,7 @@ impl Model {
         payment.unrefunded -= amount;
         let amount = i128::from(amount);
         self.balances[payment.payee] -= amount;
+        self.refunded_takings += if payment.payee == 0 { amount } else { 0 };
         if let Some(payer) = payment.payer.filter(|_| !payment.is_from_ticket) {
             self.balances[payer] += amount;
         }
@@ -326,7 +328,9 @@ impl Scenario {
             assert!((0..=limit).contains(&borne[payee]), "account {payee} bears {borne:?}, above {limit}; {context}");
         }
         if !self.has_transfer_list {
-            let founder_excess = self.get_paid_total(0) - entitlement;
+            // With top-ups of the founder, the batches may have paid other sales than the model's, and so any refund may be of those.
+            let refunded = if model.founder_top_ups > 0 { model.refunded_takings } else { 0 };
+            let founder_excess = self.get_paid_total(0) - entitlement - refunded;
             let assert_no_second_payment = |unpaid: [i128; ACCOUNT_COUNT]| {
                 let unpaid_total: i128 = unpaid.iter().sum();
                 assert!(
@@ -429,7 +433,10 @@ fn stalls_with_the_same_members_are_paid_no_more_together_than_each_alone() {
             joint.pay_files(stalls.iter().flat_map(list_files).collect(), number == batch_count);
         }
         let sum_payments = |scenario: &Scenario| scenario.paid_totals.values().sum::<i128>();
-        assert!(sum_payments(&joint) <= stalls.iter().map(sum_payments).sum(), "seed {seed}");
+        // The founder's unspent top-ups at one stall cover its advance at the other before any member does.
+        let compute_limit =
+            |stall: &Scenario| sum_payments(stall) + stall.model.balances[0] - stall.model.compute_takings();
+        assert!(sum_payments(&joint) <= stalls.iter().map(compute_limit).sum(), "seed {seed}");
         let lines = &joint.journal.batches().last().unwrap().lines;
         for index in 1..ACCOUNT_COUNT {
             let key = derive_key(to_account(index)).get_public_key();

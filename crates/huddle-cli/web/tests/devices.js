@@ -287,7 +287,8 @@ export async function showTillPriceCode(context, amount) {
     await staff.runLine(`join ${await stall.till.runLine("invite")} --name=Sam`);
     const [joinDurationMs, page] = [performance.now() - joinStartMs, await staff.openWallet()];
     const priceCode = await showPriceCode(page, amount);
-    if ((await staff.runJson("groups")).length === 1) return { ...stall, staff, page, priceCode, joinDurationMs };
+    if ((await staff.runJson("groups")).groups.length === 1)
+      return { ...stall, staff, page, priceCode, joinDurationMs };
     context.diagnostic("the till was paused, so the stall is replaced");
   }
   throw new Error(`each of ${MAX_STALL_COUNT} stalls failed over beside its running till`);
