@@ -56,7 +56,8 @@ Bugs 3330 and 3331 each paid a stall's money twice, because the advance was only
 | Correct the two inferences | The next wrong one would pay twice again. |
 | **Also bound the advance from below by the fall of the takings, less all refunds and refused draws, and take it only from balances in that stall** | Chosen. A wrong inference can now cost at most the stall's refunds and refused draws, and the batch shows that as overpaid. |
 
-The model now also pays sales from receipts, and pays two stalls with the same members in one journal.
+The model now also pays sales from receipts, and pays two stalls with the same members in one journal. Its first oracle, that they are paid no more together than each alone, was
+wrong: a founder's lines offset each other, which moves the last paying batch. It now checks the bound above.
 
 ## Cost
 

@@ -4,5 +4,5 @@
 - **Symptom.** The batches paid 90.00 of 70.00.
 - **Cause.** Every sale beyond the batch's statement counted as new income that covers the founder's payments.
 - **Fix.** A sale among the batch's receipts is no new income. The advance is also at least [the fall of the takings](../founder-transfers.md#conservation-per-stall) that refunds and refused draws do not explain.
-- **Test.** `stalls_with_the_same_members_are_paid_no_more_together_than_each_alone`.
+- **Test.** `stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded`.
 - **Cost.** None measured.

@@ -4,5 +4,5 @@
 - **Symptom.** The final batch withheld 20.00 from a member that also ran a stall, without `NOT PAID`.
 - **Cause.** The notice was inferred from the key's earlier payments, which included its stall's.
 - **Fix.** The batch records what each member bears, by stall, and the notice reads that.
-- **Test.** `stalls_with_the_same_members_are_paid_no_more_together_than_each_alone` requires that payments and named amounts add up to each balance.
+- **Test.** `stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded` requires that payments and named amounts add up to each balance.
 - **Cost.** A further field in such a line of `batch-N.json`.

@@ -418,7 +418,7 @@ fn run_with_receipts(rng: &mut StdRng, index: u64, context: &str) -> Scenario {
 
 /// Bugs 3330 and 3331.
 #[test]
-fn stalls_with_the_same_members_are_paid_no_more_together_than_each_alone() {
+fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded() {
     let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         let mut rng = StdRng::seed_from_u64(seed);
@@ -432,11 +432,8 @@ fn stalls_with_the_same_members_are_paid_no_more_together_than_each_alone() {
             };
             joint.pay_files(stalls.iter().flat_map(list_files).collect(), number == batch_count);
         }
-        let sum_payments = |scenario: &Scenario| scenario.paid_totals.values().sum::<i128>();
-        // The founder's unspent top-ups at one stall cover its advance at the other before any member does.
-        let compute_limit =
-            |stall: &Scenario| sum_payments(stall) + stall.model.balances[0] - stall.model.compute_takings();
-        assert!(sum_payments(&joint) <= stalls.iter().map(compute_limit).sum(), "seed {seed}");
+        let compute_limit = |stall: &Scenario| stall.model.balances.iter().sum::<i128>() + stall.model.refunded_takings;
+        assert!(joint.paid_totals.values().sum::<i128>() <= stalls.iter().map(compute_limit).sum(), "seed {seed}");
         let lines = &joint.journal.batches().last().unwrap().lines;
         for index in 1..ACCOUNT_COUNT {
             let key = derive_key(to_account(index)).get_public_key();
