@@ -1,8 +1,7 @@
 //! Checks that the group recovers if this voter retires its store. A voter that is not heard may have retired too.
 
 use huddle_gossip::Gossip;
-use huddle_ledger::get_max_lost_count;
-use huddle_types::Instant;
+use huddle_types::{Account, Checkpoint, Instant, Roster};
 
 use super::Membership;
 use super::roll_call::CALL_TIMEOUT;
@@ -43,15 +42,22 @@ impl Membership {
         }
     }
 
-    /// Ends a running check once a quorum or a renewal can replace this voter and all that are not available, or at its timeout.
+    /// Ends a running check once the present and the next roster each keep a quorum or all other voters, or at its timeout.
+    /// A renewal can replace more, but a sleep or a join that is not ordered yet can lower that number.
     pub fn update_retirement_check(&mut self, context: &mut Context, gossip: &Gossip) {
         if self.retirement_check != RetirementCheck::Running {
             return;
         }
-        let (node, roster) = (context.node(), context.ledger.roster());
-        let lost_count = roster.voters.len() - self.roll_call.list_available_voters(node, gossip).len();
-        let max_lost_count = get_max_lost_count(roster).max(roster.voters.len() - roster.get_quorum());
-        self.retirement_check = if !has_needed_vote(node) || lost_count <= max_lost_count {
+        let node = context.node();
+        let mut available = self.roll_call.list_available_voters(node, gossip);
+        available.retain(|voter| node.ledger.get_account(voter.account).is_some_and(Account::is_open));
+        let can_recover = |roster: &Roster| {
+            let available_count = available.iter().filter(|voter| roster.find_index(voter.id).is_some()).count();
+            available_count >= roster.get_quorum().min(roster.voters.len().saturating_sub(1)).max(1)
+        };
+        let next_roster = node.ledger.get_pending_checkpoint().map(Checkpoint::get_next_roster);
+        let is_safe = can_recover(node.ledger.roster()) && next_roster.as_ref().is_none_or(can_recover);
+        self.retirement_check = if !has_needed_vote(node) || is_safe {
             RetirementCheck::Passed
         } else if context.check_timer(self.retirement_deadline) {
             RetirementCheck::Failed

@@ -19,6 +19,7 @@ mod newcomers;
 mod payment_requests;
 mod purchases;
 mod restored_membership;
+mod retirement;
 mod roster;
 mod settlement;
 mod stall;
