@@ -123,7 +123,10 @@ impl Transport for UnicastTransport {
     }
 
     fn send_visit_frame(&self, group_id: GroupId, transmit: &Transmit) -> io::Result<()> {
-        self.visits.lock().get(&group_id).ok_or(io::ErrorKind::NotConnected)?.send_frame(&self.socket, transmit)
+        let mut visits = self.visits.lock();
+        let network = visits.get_mut(&group_id).ok_or(io::ErrorKind::NotConnected)?;
+        network.peers.expect_frames();
+        network.send_frame(&self.socket, transmit)
     }
 
     fn receive_frames(&self, handle_frames: &mut FrameHandler) {

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Number of unanswered probes after which an address is dormant.
 const PROBE_COUNT: u8 = 8;
+/// Number of probes of a link that does not answer a customer's frame.
+const REPROBE_COUNT: u8 = 3;
 /// A link is probed after this long without a datagram from it.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// Time between probes of one recently used and one random dormant address, which is how partitions heal.
@@ -61,6 +63,8 @@ struct Peer {
     use_index: u64,
     /// Whether a frame restarts the handshake. Frames are not authenticated here, so only one does per confirmation.
     is_resumable: bool,
+    /// The further ticks at which the link is probed, unless a frame arrives. See [`PeerTable::expect_frames`].
+    remaining_reprobes: u8,
 }
 
 pub(super) struct PeerTable {
@@ -140,6 +144,7 @@ impl PeerTable {
                     last_frame_at: peer.last_frame_at,
                     use_index: self.use_count,
                     is_resumable: true,
+                    remaining_reprobes: peer.remaining_reprobes,
                 };
                 self.enforce_link_limit(source);
                 // Referrals stop at `MAX_LINKS`, since each replaced link would bring further referrals without end.
@@ -155,13 +160,19 @@ impl PeerTable {
     pub fn record_frame(&mut self, now: Instant, source: SocketAddr) {
         let Some(peer) = self.peers.get_mut(&source) else { return };
         self.use_count += 1;
-        (peer.last_frame_at, peer.use_index) = (Some(now), self.use_count);
+        (peer.last_frame_at, peer.use_index, peer.remaining_reprobes) = (Some(now), self.use_count, 0);
         if peer.is_linked {
             peer.heard_at = Some(now);
             peer.remaining_probes = None;
         } else if std::mem::take(&mut peer.is_resumable) {
             self.outbox.extend(peer.start_handshake(self.instance).map(|probe| (source, probe)));
         }
+    }
+
+    /// Probes each link at the next ticks until it sends a frame. Staff drop their answers to a customer that has not
+    /// echoed their cookie since their start, and send that cookie only in answer to a probe.
+    pub fn expect_frames(&mut self) {
+        self.peers.values_mut().filter(|peer| peer.is_linked).for_each(|peer| peer.remaining_reprobes = REPROBE_COUNT);
     }
 
     /// Sets whether the group has work that makes no progress, so that any dormant address may be needed.
@@ -174,6 +185,10 @@ impl PeerTable {
         for (&address, peer) in &mut self.peers {
             if peer.is_linked && peer.heard_at.is_some_and(|time| now - time >= KEEPALIVE_INTERVAL) {
                 peer.remaining_probes.get_or_insert(PROBE_COUNT);
+            }
+            if peer.remaining_reprobes > 0 && peer.remaining_probes.is_none() {
+                peer.remaining_reprobes -= 1;
+                self.outbox.push((address, peer.create_probe(self.instance)));
             }
             let Some(remaining_probes) = peer.remaining_probes else { continue };
             peer.remaining_probes = remaining_probes.checked_sub(1);

@@ -256,3 +256,20 @@ fn stalled_group_broadcasts_long_after_a_network_change() {
     assert_eq!(count_broadcasts(false, 5000), 13);
     assert_eq!(count_broadcasts(true, 3 * MIN_SWEEP_TICKS), 3);
 }
+
+/// Bug 3366.
+#[test]
+fn link_is_probed_after_a_customers_frame_until_it_sends_one() {
+    let mut now = Instant::now();
+    let mut table = PeerTable::new(now);
+    table.add_address(get_address(1), None);
+    answer_probe(&mut table, now, Vec::new());
+    // The probes that introduce simultaneous joiners next fall at 16 s.
+    collect_probes(&mut table, &mut now, 8);
+    table.expect_frames();
+    assert_eq!(collect_probes(&mut table, &mut now, 2).len(), usize::from(REPROBE_COUNT));
+    table.expect_frames();
+    table.record_frame(now, get_address(1));
+    assert!(collect_probes(&mut table, &mut now, 2).is_empty());
+    assert_eq!(table.list_links().count(), 1);
+}
