@@ -277,6 +277,30 @@ fn stall_ends_if_its_staff_leave_together_while_one_device_is_lost() {
     }
 }
 
+/// Bug 3304. The roster retains the sleepers, and the ledger gives the last vote only to one that has resumed.
+#[test]
+fn stall_ends_if_its_staff_sleep_and_then_leave() {
+    for (staff_count, gap_ms, lost_count) in [(4, 0, 0), (4, 1000, 0), (4, 15_000, 0), (5, 300, 0), (4, 300, 1)] {
+        let mut world = create_world(Medium::Broadcast, 0.0);
+        add_vendor_with_staff(&mut world, |_| staff_count);
+        let users = Vec::from_iter(0..staff_count);
+        world.expect_within_timeout(|world| {
+            users.iter().all(|&user| world.get_kitty_status(user).phase == Phase::Voting)
+        });
+        world.request_sleep(&users);
+        let (lost_users, users) = users.split_at(lost_count);
+        lost_users.iter().for_each(|&user| world.stop_device(world.users[user].device));
+        for &user in users {
+            world.request_leave(user);
+            world.advance_time(Duration::from_millis(gap_ms));
+        }
+        let has_ended =
+            |world: &World, user| matches!(world.get_kitty_status(user).phase, Phase::Left | Phase::Dissolved);
+        let have_ended = world.wait_until(2 * TIMEOUT, |world| users.iter().all(|&user| has_ended(world, user)));
+        assert!(have_ended, "staff_count {staff_count}, gap_ms {gap_ms}, lost_count {lost_count}");
+    }
+}
+
 /// Two of five voters go just after a sleeper has woken. A run in which it has its vote by then is no case of the bug.
 #[test]
 #[should_panic(expected = "bug 2922")]

@@ -79,7 +79,10 @@ impl Membership {
         let (node, gossip) = (context.node(), signals.gossip);
         // A `Leave` waits for earlier requests, and only a current node can refuse one.
         let must_become_current = !node.status.is_fresh && outbox.iter_unassigned().next().is_some();
-        let is_departing = self.is_sleep_requested() || node.local.is_leaving && !must_become_current;
+        // The ledger reduces a stall's roster only to a voter that has not given notice of sleep.
+        let must_stay =
+            must_become_current || self.roll_call.is_marker_ordered() && self.is_last_open_voter(node, gossip);
+        let is_departing = self.is_sleep_requested() || node.local.is_leaving && !must_stay;
         let needs_vote = !is_departing && needs_voter_id(node, outbox, signals);
         self.resume_probe.update_observation(node, needs_vote);
         if !needs_vote {
@@ -122,15 +125,20 @@ impl Membership {
             return true;
         }
         // A stall passes its vote on or dissolves only from one open voter. An absent one would keep all leavers in the roster.
-        if node.local.is_leaving && node.get_vendor_key().is_some() {
-            let is_open = |voter: &&Voter| node.ledger.get_account(voter.account).is_some_and(Account::is_open);
-            if !self.roll_call.list_available_voters(node, inputs.gossip).iter().any(is_open) {
-                self.roll_call.start_call(context, outbox, ROLL_CALL_INTERVAL);
-                context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.gossip.get_period())));
-                return false;
-            }
+        if node.local.is_leaving && self.is_last_open_voter(node, inputs.gossip) {
+            self.roll_call.start_call(context, outbox, ROLL_CALL_INTERVAL);
+            context.push_effect(Effect::OutboxRetry(Some(context.now + inputs.gossip.get_period())));
+            return false;
         }
         self.departure_probe.check_quorum(context, outbox, inputs)
+    }
+
+    /// Returns whether this node votes in a stall of which no other open voter is known to stay.
+    fn is_last_open_voter(&self, node: NodeView, gossip: &Gossip) -> bool {
+        let is_open = |voter: &&Voter| node.ledger.get_account(voter.account).is_some_and(Account::is_open);
+        node.get_vendor_key().is_some()
+            && node.status.signing_voter.is_some()
+            && !self.roll_call.list_available_voters(node, gossip).iter().any(is_open)
     }
 
     /// Returns the `Leave` or `Suspend` that the client has asked for, if it is the account's next entry. A `Leave` follows

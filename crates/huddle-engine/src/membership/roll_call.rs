@@ -49,6 +49,10 @@ impl RollCall {
         }
     }
 
+    pub fn is_marker_ordered(&self) -> bool {
+        self.own_call.as_ref().is_some_and(|call| call.position.is_some())
+    }
+
     pub fn end_call(&mut self) {
         self.own_call = None;
     }
