@@ -1,6 +1,7 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
 mod forks;
+mod idle_customers;
 mod kitties;
 mod late_sales;
 mod orders;
