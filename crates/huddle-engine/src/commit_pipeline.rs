@@ -22,6 +22,8 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many withheld notifications the oldest are dropped. The history still has their entries.
 const MAX_WITHHELD_COUNT: usize = 8192;
+/// More events than the rollback counter holds.
+const MAX_RECENT_EVENT_COUNT: usize = 48;
 
 /// The submissions with a change that is not durable yet, each with whether the running commit covers it.
 #[derive(Default)]
@@ -60,6 +62,8 @@ pub(crate) struct CommitPipeline {
     last_synced_event: Option<EventRef>,
     /// The own event that no commit covers yet.
     unsynced_event: Option<Arc<Event>>,
+    /// The last events that were received since the commit of the previous own event, oldest first.
+    recent_events: VecDeque<Arc<Event>>,
     /// Whether an own event that is not durable yet holds a purchase.
     has_unsynced_purchase: bool,
     /// New submissions, which clients do not see yet.
@@ -113,6 +117,19 @@ impl CommitPipeline {
 
     pub fn get_unsynced_event(&self) -> Option<&Arc<Event>> {
         self.unsynced_event.as_ref()
+    }
+
+    /// Notes that the journal has got the other voter's `event`, which the next own event may cite.
+    pub fn record_received_event(&mut self, event: &Arc<Event>) {
+        if self.recent_events.len() == MAX_RECENT_EVENT_COUNT {
+            self.recent_events.pop_front();
+        }
+        self.recent_events.push_back(event.clone());
+    }
+
+    /// Iterates over the events that a store without the unsynced event may lack too, newest first. They can be ordered already.
+    pub fn iter_recent_events(&self) -> impl Iterator<Item = &Arc<Event>> {
+        self.recent_events.iter().rev()
     }
 
     pub fn get_last_synced_event(&self) -> Option<EventRef> {
@@ -186,7 +203,9 @@ impl CommitPipeline {
     /// Starts a commit of the writes in `store`. It covers the withheld results only if the node `is_caught_up`. Returns
     /// whether the commit has anything to sync.
     pub fn start_commit(&mut self, now: Instant, store: &mut Store, is_caught_up: bool) -> StoreResult<bool> {
-        self.unsynced_event = None;
+        if self.unsynced_event.take().is_some() {
+            self.recent_events.clear();
+        }
         self.unpolled = store.start_commit()?;
         self.started_at = Some(now);
         self.queued_ids.mark_covered();

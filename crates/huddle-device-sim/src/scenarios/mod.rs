@@ -1,5 +1,6 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
+mod crashes;
 mod forks;
 mod idle_customers;
 mod kitties;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use huddle_consensus::Consensus;
 use huddle_ledger::Ledger;
 use huddle_store::{CounterOrder, MAX_COUNTER_BYTES, Result as StoreResult, Store, Table};
 use huddle_types::{Event, EventBody, Hash, Item, Nonce, Signature, codec};
@@ -10,6 +9,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::{CounterMark, Generation, Opening, Signer, Watermark};
+use crate::commit_pipeline::CommitPipeline;
 use crate::context::{Context, Effect};
 use crate::node_view::NodeView;
 use crate::outbox::Outbox;
@@ -149,8 +149,8 @@ impl Signer {
         }
     }
 
-    /// Adds the signer's changes to the commit that is starting, which stores `own_event`.
-    pub fn stage_commit(&mut self, context: &mut Context, own_event: Option<&Arc<Event>>, consensus: &Consensus) {
+    /// Adds the signer's changes to the commit that is starting.
+    pub fn stage_commit(&mut self, context: &mut Context, commits: &CommitPipeline) {
         let Some(mark) = self.start_commit(context.rng.random()) else { return };
         context.store.put_row(&SIGNER, &(), self);
         let watermark = self.get_watermark();
@@ -161,10 +161,9 @@ impl Signer {
             return context.store.set_counter(codec::encode(&value), CounterOrder::AfterStore);
         }
         let mut value = CounterValue { mark, events: Vec::new(), watermark, unverified: None };
-        if let Some(own_event) = own_event.filter(|_| mark.redo_from.is_some()) {
-            let others = consensus.iter_live_events().filter(|event| event.hash() != own_event.hash());
+        if let Some(own_event) = commits.get_unsynced_event().filter(|_| mark.redo_from.is_some()) {
             let mut byte_count = codec::get_encoded_size(&value);
-            for event in [own_event].into_iter().chain(Vec::from_iter(others).into_iter().rev()) {
+            for event in [own_event].into_iter().chain(commits.iter_recent_events()) {
                 let parts = (event.body().clone(), event.signed_header().signature);
                 byte_count += codec::get_encoded_size(&parts);
                 if byte_count > REDO_BYTES && !value.events.is_empty() {
