@@ -125,7 +125,8 @@ impl GroupClient {
         fetch_json(self.build_request(Method::GET, &format!("/submissions/{id}")).query(&wait)).await
     }
 
-    /// Returns whether a submission has this `id`, or a lost store executed `request` under it.
+    /// Returns whether a submission has this `id`, or a lost store executed `request` under it. Fails with `not_caught_up`
+    /// or `log_unavailable` while the node cannot tell.
     pub async fn has_submission(&self, id: &SubmissionId, request: &Request) -> Result<bool> {
         fetch_json(self.build_request(Method::POST, &format!("/submissions/{id}/lookup")).json(request)).await
     }

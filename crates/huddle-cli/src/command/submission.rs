@@ -205,10 +205,18 @@ fn may_get_id_prefix(status: &Status) -> bool {
     status.store_notice.is_some() && status.new_id_prefix.is_none() && !status.is_current && !status.is_customer
 }
 
+/// Returns false also if the group cannot tell. The node's record of its ids, and `unsynced_group`, cover that case.
+async fn is_known_submission(client: &huddle_api::GroupClient, id: &SubmissionId, request: &Request) -> Result<bool> {
+    match client.has_submission(id, request).await {
+        Err(error) if matches!(error.get_code(), "not_caught_up" | "log_unavailable") => Ok(false),
+        result => Ok(result?),
+    }
+}
+
 /// Refuses an `id` that only another group knows, because the command may have meant that group when it first ran.
 async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, request: &Request) -> Result<()> {
     for (other_id, client) in &group.other_groups {
-        if client.has_submission(id, request).await? && !group.client.has_submission(id, request).await? {
+        if is_known_submission(client, id, request).await? && !is_known_submission(&group.client, id, request).await? {
             let message = format!(
                 "submission {id} was made in another group; pass `--group {other_id:.8}` for its result, or `--group {:.8}` to submit again",
                 group.status.group_id
@@ -218,7 +226,7 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
     }
     if group.is_selection_implicit
         && let Some(deleted_id) = group.client.find_deleted_submission(id, request).await?
-        && !group.client.has_submission(id, request).await?
+        && !is_known_submission(&group.client, id, request).await?
     {
         let message = format!(
             "submission {id} was made in group {deleted_id:.8}, whose store was deleted or lost; pass `--group {:.8}` to submit again",
@@ -227,7 +235,7 @@ async fn check_id_in_other_groups(group: &GroupContext, id: &SubmissionId, reque
         return Err(build_error("ambiguous_group", message));
     }
     if let Some(unsynced_id) = group.unsynced_group
-        && !group.client.has_submission(id, request).await?
+        && !is_known_submission(&group.client, id, request).await?
     {
         let advice = format!("pass `--group {:.8}` to submit here", group.status.group_id);
         return Err(build_unsynced_error(id, unsynced_id, &advice));

@@ -102,7 +102,8 @@ async fn get_submission(
 
 /// Check whether a request was submitted, without submitting it
 ///
-/// Unlike GET, this also finds a request that was executed before the store was lost or restored.
+/// Unlike GET, this also finds a request that was executed before the store was lost or restored. It fails with
+/// `not_caught_up` or `log_unavailable` while the node lacks entries that may hold the request.
 #[utoipa::path(post, path = "/v1/groups/{group_id}/submissions/{id}/lookup", tag = "submissions",
     params(GroupPath, SubmissionPath), request_body = Request,
     responses((status = OK, body = bool, content_type = "application/json")))]
@@ -111,7 +112,7 @@ async fn look_up_submission(
     Path(path): Path<SubmissionPath>,
     Json(request): Json<Request>,
 ) -> ApiResult<Json<bool>> {
-    Ok(Json(group.has_submission(path.id, request)?))
+    Ok(Json(group.look_up_submission(path.id, request)?))
 }
 
 /// Find another group in which this node submitted an id, even if its store is deleted or lost

@@ -1,0 +1,26 @@
+//! Tells a client whether its key has used an id.
+
+use huddle_engine::{Error as EngineError, PageQuery, Request, SubmissionId};
+
+use super::Group;
+use crate::error::Result;
+
+impl Group {
+    /// Like [`Self::has_submission`], but never returns false while another store of this key may have executed `request`
+    /// under `id`. It fails with `not_caught_up` until the account's missed entries are fetched, and with `log_unavailable`
+    /// if another device may have made purchases without an account, which no stall lists.
+    pub fn look_up_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
+        // This precedes the search, because the missed entries may arrive between the two.
+        let completeness = self.check_own_entries_complete();
+        if self.has_submission(id, request)? { Ok(true) } else { completeness.map(|()| false) }
+    }
+
+    fn check_own_entries_complete(&self) -> Result<()> {
+        let is_key_imported = self.0.context.store.lock_tables().is_key_imported();
+        if !self.has_only_visit() && self.read(|engine, _| Ok(engine.may_hide_submitted_entries(is_key_imported)))? {
+            return Err(EngineError::NotCaughtUp.into());
+        }
+        let query = PageQuery { cursor: 0, limit: 1, is_descending: false };
+        self.has_visit().then(|| self.read_visit(|visit| visit.read_whole_history(query))).transpose().map(drop)
+    }
+}
