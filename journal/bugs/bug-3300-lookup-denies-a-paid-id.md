@@ -2,8 +2,9 @@
 
 - **Found by** the tester of clients' records, a model, on real processes.
 - **Cause.** The route searched the entries that the store held, and ignored that it lacked others. The node's own callers use that search together with separate checks for missed entries.
-- **Fix.** The route answers `false` only where the node would also list all that its key has submitted. Otherwise it fails with `not_caught_up`. At a visited stall it fails
+- **Fix.** The route answers `false` only if the node is current, and would also list all that its key has submitted. Otherwise it fails with `not_caught_up`. At a visited stall it fails
   with `log_unavailable` if another device has held the key, because no stall lists a customer's purchases. The command line already had its own checks, and takes both errors as "not known".
-- **Cost.** After a restore or a join, an unused id gets no answer until the node has caught up.
-- **Limit.** An earlier device that runs again out of range has an intact store, and cannot know of a later device's payments.
+- **First attempt.** It did not require a current node. Five of 4,000 seeds then still got `false`: the rollback counter of a member without a vote does not reveal each backup.
+- **Cost.** After a restart, a restore or a join, an unused id gets no answer until the node has caught up.
+- **Limit.** A node that runs out of range remains current, and cannot know what a second device of its key pays meanwhile.
 - **Test.** The device simulation's `finality` oracle looks up each applied id on every store that does not know it.
