@@ -1,12 +1,14 @@
-//! A crash at any sync of one voter, while another loses its store.
+//! Crashes between two syncs.
 
 use std::time::Duration;
 
 use huddle_engine::Phase;
+use huddle_node::PurchaseOptions;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::TIMEOUT;
 use super::rosters::{KITTY, create_kitty};
+use super::shop::{NEW_ID, STANDBY, Shop};
 use crate::actions::membership::join_group_as;
 use crate::disk;
 
@@ -36,4 +38,18 @@ fn group_of_two_recovers_if_one_voter_crashes_at_any_sync_and_the_other_loses_it
     let failures: Vec<_> =
         cases.into_par_iter().filter(|&(seed, countdown)| !recover_from_crash_and_wipe(seed, countdown)).collect();
     assert_eq!(failures, []);
+}
+
+/// Bug 3423.
+#[test]
+fn seller_that_is_killed_just_after_it_has_created_a_price_code_marks_the_late_sale() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.advance_seconds(5);
+    let (code, device) = (shop.create_price_code(STANDBY, 900), shop.world.users[STANDBY].device);
+    shop.world.stop_device(device);
+    assert_eq!(shop.buy(&code, "order", 900, PurchaseOptions { timeout_s: Some(20), ..NEW_ID }), "applied");
+    shop.advance_seconds(30);
+    shop.world.start_device(device, None);
+    shop.advance_seconds(10);
+    assert_eq!(shop.list_flagged_sales(STANDBY).len(), 1);
 }
