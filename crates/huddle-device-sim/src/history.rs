@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
 use huddle_types::{PublicKey, TopUp};
 
+use crate::oracles::late_marks::PricedSale;
 use crate::oracles::requests::SentRequests;
 use crate::storage_workload::DeviceFacts;
 use crate::world::{DeviceId, GroupIndex, UserId};
@@ -87,8 +88,13 @@ pub struct History {
     pub has_reused_device: bool,
     /// The sales that each user's devices have shown as timely, or have accepted.
     pub served_sales: BTreeSet<(UserId, GroupIndex, u64)>,
+    pub priced_sales: Vec<PricedSale>,
+    /// The users whose wall clock a fault has stepped.
+    pub stepped_users: BTreeSet<UserId>,
     /// Whether any device has displayed a late sale that it refunds automatically.
     pub has_displayed_late_sale: bool,
+    /// The users whose device was not observed since their last store loss, which may have taken a group that nobody has seen.
+    pub unobserved_losses: BTreeSet<UserId>,
     /// The stores that users have deleted, perhaps with a crash.
     pub deletions: BTreeSet<(DeviceId, GroupIndex)>,
     /// The groups of which a user has deleted an unconfirmed copy.

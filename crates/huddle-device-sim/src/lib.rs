@@ -21,6 +21,7 @@ mod scenarios;
 mod scheduler;
 mod setup;
 mod storage_workload;
+mod store_facts;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

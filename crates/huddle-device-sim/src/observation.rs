@@ -6,6 +6,7 @@ use huddle_engine::{EntryPage, PageQuery, Phase, Status, SubmissionState, Submis
 use huddle_node::{Group, Node};
 
 use crate::oracles;
+use crate::store_facts::StoreFacts;
 use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
 
 pub fn observe_devices(world: &mut World) {
@@ -23,6 +24,10 @@ pub fn observe_devices(world: &mut World) {
                 None => {}
             }
         }
+        let user = world.devices[device].owner;
+        if world.users[user].device == device && world.is_responsive(device) {
+            world.history.unobserved_losses.remove(&user);
+        }
     }
     oracles::requests::check_sent_frames(world);
 }
@@ -33,6 +38,8 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
         let vendor_key = status.stall.as_ref().and_then(|stall| stall.vendor);
         // A customer can show a failover stall before its till is observed.
         let founder = status.stall.as_ref().map_or(status.key, |stall| stall.till);
+        let mut store_facts = StoreFacts::default();
+        world.history.unobserved_losses.iter().for_each(|&user| store_facts.record_loss(user));
         world.groups.push(KnownGroup {
             id: status.group_id,
             vendor: world.vendors.iter().position(|vendor| Some(vendor.get_key()) == vendor_key),
@@ -40,7 +47,7 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
             customer_code: None,
             invite: None,
             member_devices: Default::default(),
-            intact_members: Default::default(),
+            store_facts,
             roster: (status.epoch, status.voters.clone()),
             members: world.users.iter().position(|user| user.key == founder).into_iter().collect(),
         });
@@ -50,10 +57,17 @@ pub fn register_group(world: &mut World, status: &Status) -> GroupIndex {
 
 fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     let group = register_group(world, status);
-    let (known_group, user) = (&mut world.groups[group], world.devices[device].owner);
+    let user = world.devices[device].owner;
+    let running_count = world.devices.iter().filter(|each| each.owner == user && each.node.is_some()).count();
+    let known_group = &mut world.groups[group];
+    known_group.store_facts.record_status(
+        user,
+        device,
+        world.users[user].device == device && running_count == 1,
+        status,
+    );
     if status.is_current && !status.is_customer {
         known_group.member_devices.insert(device);
-        known_group.intact_members.extend((world.users[user].device == device).then_some(user));
     }
     if status.epoch > known_group.roster.0 && !status.is_visit {
         known_group.roster = (status.epoch, status.voters.clone());
@@ -76,6 +90,7 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     }
     oracles::accusations::check_status(world, device, group, status);
     crate::storage_workload::oracles::observe_stall(world, device, group, status);
+    oracles::late_marks::record_status(world, device, group, status);
     observe_entries(world, device, group);
     for index in 0..world.history.submissions.len() {
         let submission = &world.history.submissions[index];
@@ -85,7 +100,10 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
         {
             match result {
                 Ok(view) => record_answer(world, device, group, index, &view),
-                Err(_) => oracles::finality::check_durability(world, device, group, index, None),
+                Err(_) => {
+                    oracles::finality::check_durability(world, device, group, index, None);
+                    oracles::finality::check_lookup(world, device, group, index);
+                }
             }
         }
     }
@@ -115,6 +133,7 @@ fn observe_entries(world: &mut World, device: DeviceId, group: GroupIndex) {
     let observation = world.history.observations.entry((device, group)).or_default();
     (observation.log_cursor, observation.history_cursor) = (log_cursor, history_cursor);
     for entry in log_entries.into_iter().chain(own_entries) {
+        oracles::late_marks::check_entry(world, device, group, &entry);
         oracles::late_sales::record_entry(world, device, group, &entry);
         oracles::finality::record_entry(world, device, group, entry);
     }

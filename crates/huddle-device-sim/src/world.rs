@@ -21,6 +21,7 @@ use crate::history::History;
 use crate::report::Report;
 pub use crate::scheduler::DeviceId;
 use crate::scheduler::{Process, Scheduler};
+use crate::store_facts::StoreFacts;
 use crate::{Rng, Step, disk};
 
 pub type UserId = usize;
@@ -53,6 +54,8 @@ pub struct SimulatedDevice {
     pub node: Option<Node>,
     /// The [`NodeConfig::quota_bytes`] of its next start.
     pub quota_bytes: u64,
+    /// Whether its user has started to retire it.
+    pub is_retired: bool,
 }
 
 /// What the users know of a group.
@@ -69,8 +72,7 @@ pub struct KnownGroup {
     pub members: BTreeSet<UserId>,
     /// The devices that have shown it as current to a member.
     pub member_devices: BTreeSet<DeviceId>,
-    /// The members whose store has been current since their last store loss.
-    pub intact_members: BTreeSet<UserId>,
+    pub store_facts: StoreFacts,
     /// The latest roster that a device has shown, with its epoch.
     pub roster: (u64, Vec<PublicKey>),
 }
@@ -244,6 +246,7 @@ impl World {
             directory,
             node: None,
             quota_bytes: NodeConfig::DEFAULT_QUOTA_BYTES,
+            is_retired: false,
         });
         self.scheduler.add_device()
     }

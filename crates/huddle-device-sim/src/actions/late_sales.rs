@@ -25,6 +25,7 @@ pub fn pay_price_code(world: &mut World) -> Option<()> {
     tickets::ensure_ticket(world, user);
     let id = view.reference.parse().expect("a price's reference is a valid id");
     let request = Request::Purchase { payee, amount, reference: view.reference, ticket: None, timeout_s: Some(5) };
+    oracles::late_marks::record_price_code(world, seller, group);
     send_submission_with_id(world, user, group, id, request)?;
     world.advance_time(Duration::from_millis(200));
     Some(())

@@ -142,6 +142,7 @@ pub fn delete_group(world: &mut World) -> Option<()> {
     let is_removed = world.query_node(device, |node| node.list_groups().iter().all(|each| each.get_id() != group_id));
     if !matches!(&result, Some(Err(error)) if !world.is_disk_error(device, error) || is_removed != Some(true)) {
         world.history.deletions.insert((device, group));
+        world.groups[group].store_facts.record_loss(user);
         world.history.intents.remove(&(user, group));
         world.history.iter_submissions_mut(user).for_each(|each| each.has_lost_store |= each.group == group);
         world.history.observations.remove(&(device, group));

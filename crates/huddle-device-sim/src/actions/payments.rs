@@ -210,6 +210,7 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
         world.history.intents.remove(&(user, group));
     }
     if let Ok(view) = result? {
+        crate::oracles::late_marks::record_purchase(world, index, group);
         record_answer(world, device, group, index, &view);
     }
     Some(())

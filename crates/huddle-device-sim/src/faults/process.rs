@@ -87,7 +87,8 @@ pub fn enter_background(world: &mut World) -> Option<()> {
 
 /// Sets a device's wall clock up to a day forward or back, until its next start.
 pub fn step_wall_clock(world: &mut World) -> Option<()> {
-    let (_, device) = world.choose_user(|_, _| true)?;
+    let (user, device) = world.choose_user(|_, _| true)?;
+    world.history.stepped_users.insert(user);
     let limit_ms = world.choose([30_000, 86_400_000])?;
     let offset_ms = world.rng.random_range(-limit_ms..limit_ms);
     world

@@ -9,6 +9,7 @@ use super::process::restart_device;
 use crate::actions::PLANS_AFTER_STORE_LOSS;
 use crate::disk;
 use crate::oracles::requests::{SentRequests, list_held_requests};
+use crate::store_facts::StoreFacts;
 use crate::world::{DeviceId, UserId, World};
 
 pub fn save_backup(world: &mut World) -> Option<()> {
@@ -28,6 +29,7 @@ pub fn restore_backup(world: &mut World) -> Option<()> {
     world.stop_device(device);
     disk::restore_backup(&directory, &directory);
     retain_backup_intents(world, user);
+    update_store_facts(world, |facts| facts.record_overwrite(user));
     start_after_store_loss(world, user, device, "restore")
 }
 
@@ -42,6 +44,7 @@ pub fn wipe_device(world: &mut World) -> Option<()> {
     let directory = &world.devices[device].directory;
     disk::copy_key(directory, directory);
     world.history.forget_intents(user);
+    update_store_facts(world, |facts| facts.record_overwrite(user));
     start_after_store_loss(world, user, device, "wipe")
 }
 
@@ -49,13 +52,16 @@ pub fn wipe_device(world: &mut World) -> Option<()> {
 pub fn move_data_directory(world: &mut World) -> Option<()> {
     let (user, old_device) = world.choose_user(|_, _| true)?;
     // The device may give up its votes and then crash, so that its user stays on it.
+    update_store_facts(world, |facts| facts.record_retirement(user, old_device));
     record_store_loss(world, user);
+    world.devices[old_device].is_retired = true;
     world.call_node(old_device, "retire_device", "", Node::retire_device)?.ok()?;
     world.stop_device(old_device);
     let device = world.add_device(user);
     disk::copy_data_directory(&world.devices[old_device].directory, &world.devices[device].directory);
     let requests = list_held_requests(world, old_device);
     world.history.sent_requests.held_requests.insert(device, requests);
+    update_store_facts(world, |facts| facts.record_move(user, old_device, device));
     start_after_store_loss(world, user, device, "move")
 }
 
@@ -96,6 +102,7 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
     world.count("fault.second_device");
     // The old device may have a pending join or leave of its own.
     world.history.forget_intents(user);
+    update_store_facts(world, |facts| facts.record_loss(user));
     world.start_device(device, None);
     let duration = choose_fault_duration(world);
     world.schedule_repair(duration, move |world| {
@@ -109,7 +116,12 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
 
 fn record_store_loss(world: &mut World, user: UserId) {
     world.users[user].has_lost_store = true;
-    world.groups.iter_mut().for_each(|group| _ = group.intact_members.remove(&user));
+    world.history.unobserved_losses.insert(user);
+    update_store_facts(world, |facts| facts.record_loss(user));
+}
+
+fn update_store_facts(world: &mut World, update: impl Fn(&mut StoreFacts)) {
+    world.groups.iter_mut().for_each(|group| update(&mut group.store_facts));
 }
 
 /// Makes `device` that of `user`, and starts it, often out of range.

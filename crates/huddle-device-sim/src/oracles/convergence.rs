@@ -1,24 +1,35 @@
 //! Once the faults have ended, the members of each running group are current, hold one log and have nothing pending.
+//!
+//! Only the simulation's record of its faults exempts a group or a device. What a device says can narrow such an exemption, and
+//! never grants one.
 
 use std::collections::BTreeSet;
 
-use huddle_engine::{EntryKind, Phase, Status, WaitReason};
+use huddle_engine::{EntryKind, EntryView, Phase, Status, WaitReason};
 use huddle_node::Group;
-use huddle_types::get_quorum;
 
 use super::last_copy::list_held_positions;
 use super::membership::is_account_open;
 use crate::observation::describe_status;
-use crate::world::{DeviceId, GroupIndex, KnownGroup, World};
+use crate::store_facts::{exceeds_loss_limit, list_pending_rosters};
+use crate::world::{DeviceId, GroupIndex, UserId, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GroupState {
     Running,
     Dissolved,
-    /// Faults have taken too many voters' stores, or a device says that no recovery is safe.
+    /// Faults have taken too many voters' stores, and a device says that no recovery is safe.
     Stopped,
-    /// No device but a customer's holds its ledger, or every member has left.
+    /// Each member has left it, or has lost its ledger and got no other.
     Abandoned,
+}
+
+/// The result of the check of one device.
+enum Verdict {
+    Converged,
+    /// It has not converged, because a fault has taken what it needs. The text names the case in the counts.
+    Exempt(&'static str),
+    Diverged(&'static str),
 }
 
 fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
@@ -27,28 +38,33 @@ fn list_statuses(world: &World, group: GroupIndex) -> Vec<(DeviceId, Status)> {
 }
 
 /// `delete_last_copy` counts, because its user consents to the loss.
-fn has_store_loss(world: &World, group: GroupIndex) -> bool {
-    world.history.groups_with_lost_copy.contains(&group)
-        || world.groups[group].members.iter().any(|&user| world.users[user].has_lost_store)
+pub fn has_store_loss(world: &World, group: GroupIndex) -> bool {
+    let known_group = &world.groups[group];
+    let is_lost = |&user: &UserId| world.users[user].has_lost_store && known_group.store_facts.is_affected(user);
+    world.history.groups_with_lost_copy.contains(&group) || known_group.members.iter().any(is_lost)
 }
 
-/// Returns whether more voters lack an intact store than a quorum or a renewal replaces (`docs/protocol/recovery.md`).
-fn exceeds_loss_limit(world: &World, group: GroupIndex) -> bool {
-    let KnownGroup { roster: (_, voters), intact_members, .. } = &world.groups[group];
-    let lost_count =
-        voters.iter().filter(|&&key| intact_members.iter().all(|&user| world.users[user].key != key)).count();
-    let quorum = get_quorum(voters.len());
-    lost_count > voters.len().saturating_sub(quorum).max((2 * quorum).saturating_sub(voters.len() + 1))
-}
-
-pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
-    let statuses = list_statuses(world, group);
+fn is_stopped(world: &World, group: GroupIndex, statuses: &[(DeviceId, Status)]) -> bool {
+    // The stores that held the latest roster may be lost, and the others then need an earlier one.
+    let held_rosters = statuses.iter().filter(|(_, status)| !status.is_visit).map(|(_, status)| &status.voters);
+    let pending_rosters = list_pending_rosters(world, group);
+    let mut rosters = held_rosters.chain([&world.groups[group].roster.1]).chain(&pending_rosters);
     let has_voter = statuses.iter().any(|(_, status)| status.phase == Phase::Voting);
-    let is_stopped = |(_, status): &(DeviceId, Status)| match status.store_notice.as_ref().map(|notice| &*notice.code) {
+    let says_stopped = |(_, status): &(DeviceId, Status)| match status.store_notice.as_ref().map(|each| &*each.code) {
         Some("device_unconfirmed") => world.history.has_reused_device,
         // The user has returned to this device, and has lost the one with the vote.
         Some("store_replaced") => world.history.has_reused_device && !status.is_current && !has_voter,
         code => code == Some("too_few_intact_voters"),
+    };
+    statuses.iter().any(says_stopped) && rosters.any(|voters| exceeds_loss_limit(world, group, voters))
+}
+
+fn is_abandoned(world: &World, group: GroupIndex, statuses: &[(DeviceId, Status)]) -> bool {
+    let known_group = &world.groups[group];
+    let must_hold_ledger = |&user: &UserId| {
+        known_group.member_devices.contains(&world.users[user].device)
+            && known_group.store_facts.is_intact(user)
+            && is_account_open(world, user, group) == Some(true)
     };
     let holds_ledger = |(_, status): &(DeviceId, Status)| {
         let has_ledger = status.is_current || status.log_head.length > 0 || status.store_notice.is_some();
@@ -58,14 +74,21 @@ pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
     };
     // A founder may delete a group whose log is empty.
     let may_lose_ledger = has_store_loss(world, group) || world.history.iter_entries(group).next().is_none();
-    // No device shows the entries after a gap, so the phase may be the only sign of the dissolution.
-    if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved)
-        || statuses.iter().any(|(_, status)| status.phase == Phase::Dissolved && status.missing_entry_count > 0)
-    {
+    may_lose_ledger && !statuses.iter().any(holds_ledger) && !known_group.members.iter().any(must_hold_ledger)
+}
+
+pub fn get_group_state(world: &World, group: GroupIndex) -> GroupState {
+    let statuses = list_statuses(world, group);
+    // No device shows the entries after a lost one, so the phase may be the only sign of the dissolution.
+    let hides_dissolution = || {
+        has_store_loss(world, group)
+            && statuses.iter().any(|(_, status)| status.phase == Phase::Dissolved && status.missing_entry_count > 0)
+    };
+    if world.history.iter_entries(group).any(|entry| entry.kind == EntryKind::Dissolved) || hides_dissolution() {
         GroupState::Dissolved
-    } else if has_store_loss(world, group) && (statuses.iter().any(is_stopped) || exceeds_loss_limit(world, group)) {
+    } else if is_stopped(world, group, &statuses) {
         GroupState::Stopped
-    } else if may_lose_ledger && !statuses.iter().any(holds_ledger) {
+    } else if is_abandoned(world, group, &statuses) {
         GroupState::Abandoned
     } else {
         GroupState::Running
@@ -78,76 +101,146 @@ pub fn can_learn_closing_log(world: &World, device: DeviceId, group: GroupIndex)
     let mut staff = list_statuses(world, group);
     staff.retain(|(_, status)| status.phase == Phase::Dissolved && !status.is_customer);
     if world.query_group(device, group, |each| Ok(each.is_visit())) != Some(true) {
-        return staff.iter().any(|(_, status)| status.missing_entry_count == 0);
+        return staff.iter().any(|(_, status)| status.missing_entry_count == 0 || !has_store_loss(world, group));
     }
     let is_intact_voter = |(device, status): &&(DeviceId, Status)| {
-        let user = world.devices[*device].owner;
-        status.voters.contains(&status.key)
-            && !world.users[user].has_lost_store
-            && !world.history.deletions.contains(&(*device, group))
+        status.voters.contains(&status.key) && world.groups[group].store_facts.is_intact(world.devices[*device].owner)
     };
     staff.first().is_some_and(|(_, status)| staff.iter().filter(is_intact_voter).count() >= status.quorum as usize)
+}
+
+fn list_verdicts(world: &World, group: GroupIndex) -> impl Iterator<Item = (DeviceId, Status, Verdict)> {
+    let state = get_group_state(world, group);
+    list_statuses(world, group).into_iter().map(move |(device, status)| {
+        let verdict = match state {
+            GroupState::Running => check_running_device(world, device, group, &status),
+            GroupState::Dissolved => check_closing_device(world, device, group, &status),
+            GroupState::Stopped | GroupState::Abandoned => Verdict::Converged,
+        };
+        (device, status, verdict)
+    })
 }
 
 /// Describes the first device that has not converged.
 pub fn find_divergence(world: &World) -> Option<String> {
     (0..world.groups.len()).find_map(|group| {
-        let (state, statuses) = (get_group_state(world, group), list_statuses(world, group));
-        statuses.into_iter().find_map(|(device, status)| {
-            let problem = match state {
-                GroupState::Running => find_problem(world, device, group, &status),
-                GroupState::Dissolved if status.pending_count > 0 && status.phase != Phase::Halted => {
-                    can_learn_closing_log(world, device, group)
-                        .then_some("has pending submissions after the dissolution")
-                }
-                _ => None,
-            }?;
+        list_verdicts(world, group).find_map(|(device, status, verdict)| {
+            let Verdict::Diverged(problem) = verdict else { return None };
             let (device_name, group_name) = (world.format_device(device), world.format_group(group));
             Some(format!("{device_name} in {group_name} {problem}: {}", describe_status(world, &status)))
         })
     })
 }
 
-/// Returns whether each pending submission waits for its account's history, of which a fault has taken the last copy.
-fn awaits_lost_history(world: &World, device: DeviceId, group: GroupIndex, log_length: u64) -> bool {
-    let submissions = world.query_group(device, group, Group::list_pending_submissions).unwrap_or_default();
-    let is_lost = || {
-        let held =
-            BTreeSet::from_iter(world.users.iter().flat_map(|user| list_held_positions(world, user.device, group)));
-        (0..log_length).any(|position| !held.contains(&position))
-    };
-    submissions.iter().all(|each| each.waiting_for == Some(WaitReason::OwnHistory))
-        && has_store_loss(world, group)
-        && is_lost()
+/// Lists the positions below `log_length` that no participating member of `group` holds.
+fn list_lost_positions(world: &World, group: GroupIndex, log_length: u64) -> Vec<u64> {
+    let mut members = list_statuses(world, group);
+    members.retain(|(_, status)| !status.is_customer && !matches!(status.phase, Phase::Left | Phase::Halted));
+    let held = BTreeSet::from_iter(members.iter().flat_map(|&(device, _)| list_held_positions(world, device, group)));
+    (0..log_length).filter(|position| has_store_loss(world, group) && !held.contains(position)).collect()
 }
 
-fn find_problem(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> Option<&'static str> {
+/// Returns whether each pending submission waits for entries that another store of its key may have signed, and of which a
+/// fault has taken the last copy.
+fn awaits_lost_history(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> bool {
+    let submissions = world.query_group(device, group, Group::list_pending_submissions).unwrap_or_default();
+    let is_own = |entry: &EntryView| {
+        [&entry.account, &entry.counterparty].into_iter().flatten().any(|account| account.key == Some(status.key))
+    };
+    let may_be_own = |position| world.history.entries.get(&(group, position)).is_none_or(is_own);
+    world.groups[group].store_facts.is_affected(world.devices[device].owner)
+        && submissions.iter().all(|each| each.waiting_for == Some(WaitReason::OwnHistory))
+        && list_lost_positions(world, group, status.log_head.length).into_iter().any(may_be_own)
+}
+
+/// Returns whether each entry that `device` lacks is lost, or precedes a lost one, without which no Merkle path verifies it.
+fn lacks_only_lost_entries(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> bool {
+    let held = BTreeSet::from_iter(list_held_positions(world, device, group));
+    let last_missing = (0..status.log_head.length).rfind(|position| !held.contains(position));
+    last_missing <= list_lost_positions(world, group, status.log_head.length).pop()
+}
+
+fn check_running_device(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> Verdict {
     let log_length = world.history.iter_entries(group).next_back().map_or(0, |entry| entry.position + 1);
+    let is_retired = status.fault.as_ref().is_some_and(|fault| fault.code == "device_retired");
     match status.phase {
-        Phase::Left | Phase::JoinWithdrawn | Phase::Halted => None,
+        Phase::Halted if is_retired && !world.devices[device].is_retired => Verdict::Diverged("was not retired"),
+        // The oracles `membership` and `accusations` check these phases.
+        Phase::Left | Phase::JoinWithdrawn | Phase::Halted => Verdict::Converged,
         Phase::Voting | Phase::Following | Phase::Asleep
-            if status.pending_count > 0 && !awaits_lost_history(world, device, group, log_length) =>
+            if status.pending_count > 0 && !awaits_lost_history(world, device, group, status) =>
         {
-            Some("has pending submissions")
+            Verdict::Diverged("has pending submissions")
         }
-        Phase::Following | Phase::Asleep if status.is_customer => None,
+        Phase::Following | Phase::Asleep if status.is_customer && status.pending_count > 0 => {
+            Verdict::Exempt("history")
+        }
+        Phase::Following | Phase::Asleep if status.is_customer => Verdict::Converged,
         // A voter that joins again behind its `Leave` keeps this phase until the epoch ends.
         Phase::Voting if is_account_open(world, world.devices[device].owner, group) == Some(false) => {
-            Some("has a closed account")
+            Verdict::Diverged("has a closed account")
         }
-        Phase::Voting | Phase::Following if status.log_head.length < log_length => Some("is behind"),
-        Phase::Voting | Phase::Following if !status.is_current => Some("is not current"),
-        // Only a fault may take the last copy of an entry, and never a deletion.
-        Phase::Voting | Phase::Following if status.missing_entry_count > 0 && !has_store_loss(world, group) => {
-            Some("lacks entries")
+        Phase::Voting | Phase::Following if status.log_head.length < log_length => Verdict::Diverged("is behind"),
+        Phase::Voting | Phase::Following if !status.is_current => Verdict::Diverged("is not current"),
+        Phase::Voting | Phase::Following if status.missing_entry_count == 0 => Verdict::Converged,
+        Phase::Voting | Phase::Following if !lacks_only_lost_entries(world, device, group, status) => {
+            Verdict::Diverged("lacks entries")
         }
-        Phase::Voting | Phase::Following => None,
-        _ => Some("is in a transient phase"),
+        Phase::Voting | Phase::Following if status.pending_count > 0 => Verdict::Exempt("history"),
+        Phase::Voting | Phase::Following => Verdict::Exempt("entries"),
+        _ => Verdict::Diverged("is in a transient phase"),
     }
 }
 
+fn check_closing_device(world: &World, device: DeviceId, group: GroupIndex, status: &Status) -> Verdict {
+    let has_ended = matches!(status.phase, Phase::Dissolved | Phase::Left | Phase::JoinWithdrawn | Phase::Halted);
+    let problem = match status.phase {
+        Phase::Halted => return Verdict::Converged,
+        _ if status.pending_count > 0 => "has pending submissions after the dissolution",
+        _ if !has_ended && !status.is_customer => "has not learned of the dissolution",
+        _ => return Verdict::Converged,
+    };
+    if can_learn_closing_log(world, device, group) {
+        Verdict::Diverged(problem)
+    } else {
+        Verdict::Exempt("closing_log")
+    }
+}
+
+/// Counts the state of each group, and the groups in which an exemption covers a device.
 pub fn count_outcomes(world: &mut World) {
     for group in 0..world.groups.len() {
         world.count(format!("group.{:?}", get_group_state(world, group)).to_lowercase());
+        let find_name = |(_, _, verdict)| if let Verdict::Exempt(name) = verdict { Some(name) } else { None };
+        for name in BTreeSet::from_iter(list_verdicts(world, group).filter_map(find_name)) {
+            world.count(format!("exempt.convergence.{name}"));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{faults, healing, setup};
+
+    /// Bug 3420. A backup that lacks no event is verified, so two such restores of four voters stop nothing.
+    #[test]
+    fn healing_waits_for_a_group_beyond_the_loss_limit_that_reports_no_stop() {
+        let mut world = setup::create_world(0);
+        let users = [(); 4].map(|()| setup::add_user(&mut world, None));
+        let group = setup::add_kitty(&mut world, &users);
+        world.advance_time(Duration::from_secs(20));
+        world.is_focus_fixed = true;
+        for &user in &users[2..] {
+            world.focused_user = user;
+            faults::save_backup(&mut world).and_then(|()| faults::restore_backup(&mut world)).unwrap();
+        }
+        assert!(exceeds_loss_limit(&world, group, &world.groups[group].roster.1));
+        assert_eq!(get_group_state(&world, group), GroupState::Running);
+        healing::heal_world(&mut world);
+        assert_eq!(world.report.violations, Default::default());
+        assert!(list_statuses(&world, group).iter().all(|(_, status)| status.phase == Phase::Voting));
     }
 }

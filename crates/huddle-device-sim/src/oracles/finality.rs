@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 
 use huddle_engine::{AccountLabel, EntryView, SubmissionState, SubmissionView};
 
-use crate::history::Answer;
+use crate::history::{Answer, Submission};
 use crate::world::{DeviceId, GroupIndex, World};
 
 const ORACLE: &str = "finality";
@@ -24,6 +24,22 @@ pub fn check_durability(
     {
         let message = format!("{} read {previous:?}, and reads {state:?} in the same store", submission.id);
         world.report_violation(ORACLE, message);
+    }
+}
+
+/// A store that does not know the submission at `index` never denies it once it has read applied, unless a second device
+/// runs it, which remains current while the user pays out of its range.
+pub fn check_lookup(world: &mut World, device: DeviceId, group: GroupIndex, index: usize) {
+    let Submission { user, id, request, answers, .. } = &world.history.submissions[index];
+    if answers[&group].is_none_or(|answer| answer.state != SubmissionState::Applied)
+        || world.users[*user].device != device
+    {
+        return;
+    }
+    match world.query_group(device, group, |each| each.look_up_submission(id.clone(), request.clone())) {
+        Some(false) => world.report_violation(ORACLE, format!("{id} read applied, and device{device} denies it")),
+        Some(true) => world.count("checked.lookup.found"),
+        None => world.count("checked.lookup.refused"),
     }
 }
 

@@ -27,7 +27,13 @@ fn matches_view(result: SaleResult, view: &SubmissionView) -> bool {
 
 /// Checks the terminal answer `view` that `device` has shown at the visited stall `group`.
 pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view: &SubmissionView) {
-    let Some(Ok(receipts)) = world.query_node(device, |node| node.list_sale_receipts(false)) else { return };
+    let receipts = match world.query_node(device, |node| node.list_sale_receipts(false)) {
+        Some(Ok(receipts)) => receipts,
+        Some(Err(error)) if !world.is_disk_error(device, &error) => {
+            return world.report_violation(ORACLE, format_args!("device{device} lists no receipts: {error}"));
+        }
+        _ => return,
+    };
     let group_id = world.groups[group].id;
     let is_own = |receipt: &SaleReceipt| {
         receipt.genesis.compute_group_id() == group_id && receipt.request.terms.memo.as_str() == view.id.as_str()

@@ -1,19 +1,21 @@
 //! `settle` pays each vendor its true sales and leaves each customer the rest, or exits with 3. `reissue` likewise finds
-//! the true remainder, or refuses.
+//! the true remainder, or refuses. Both refuse only for [missing evidence](super::missing_evidence).
 //!
-//! Even with that status, it pays each sale whose receipt it has, unless it withholds the stall.
+//! Even with that status, `settle` pays each sale whose receipt it has, unless it withholds the stall. If the files hold every
+//! payment, it pays each vendor its true sales.
 //!
 //! No settlement can notice a stall that none of the devices which hand in a vendor's statement has heard of.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_engine::SubmissionState;
+use huddle_engine::{EntryView, SubmissionState};
 use huddle_ledger::{Proof, VerifiedSaleReceipt, VerifiedStatement, verify_proof_file};
 use huddle_node::Node;
-use huddle_settlement::{Settlement, Terms, Vendor, WithholdingReason, compute_remainder, settle};
+use huddle_settlement::{Settlement, Terms, Vendor, WithheldGroup, WithholdingReason, compute_remainder, settle};
 use huddle_types::{PublicKey, SaleResult};
 use rand::RngExt;
 
+use super::missing_evidence::FileLengths;
 use super::tickets::{sum_issued_value, sum_sales, sum_top_up_balances, sum_top_ups};
 use super::{accusations, final_payout, payouts};
 use crate::actions::stalls::export_statement;
@@ -91,9 +93,12 @@ pub fn check_settlements(world: &mut World) {
     ];
     for users in selections {
         let mut collection = Collection::default();
-        users.iter().map(|&user| &collections[user]).chain([&saved]).for_each(|each| collection.add_collection(each));
+        users.iter().for_each(|&user| collection.add_collection(&collections[user]));
+        let healed_count = collection.statements.len();
+        collection.add_collection(&saved);
+        let lengths = FileLengths::new(world, &collection.statements, &collection.statements[..healed_count]);
         world.trace(format_args!("settling the files of users {users:?}"));
-        check_collection(world, collection);
+        check_collection(world, collection, &lengths);
     }
     payouts::check_batches(world, files.clone());
     final_payout::check_final_batch(world, files);
@@ -116,13 +121,8 @@ pub fn build_terms(world: &World) -> Terms {
     }
 }
 
-fn check_collection(world: &mut World, Collection { statements, receipts, mut known_stalls }: Collection) {
-    let mut log_lengths = BTreeMap::new();
-    for statement in &statements {
-        let group = world.groups.iter().position(|group| group.id == *statement.group()).expect("the group is known");
-        let length = log_lengths.entry(group).or_insert(0);
-        *length = statement.log().length().max(*length);
-    }
+fn check_collection(world: &mut World, collection: Collection, lengths: &FileLengths) {
+    let (Collection { statements, receipts, mut known_stalls }, log_lengths) = (collection, &lengths.all);
     known_stalls.extend(log_lengths.keys());
     let settlement = settle(statements.clone(), &build_terms(world));
     let is_complete = settlement.is_complete();
@@ -130,16 +130,29 @@ fn check_collection(world: &mut World, Collection { statements, receipts, mut kn
         "  log lengths by stall {log_lengths:?}, known stalls {known_stalls:?}, is_complete {is_complete}"
     ));
     check_honesty(world, &settlement);
+    if let Some(reason) =
+        settlement.list_incomplete_reasons().iter().find(|each| !lengths.justifies_reason(world, each))
+    {
+        world.report_violation(ORACLE, format_args!("the files refute: {reason}"));
+    }
     // A stall's file may hold final entries that no device has shown.
     if log_lengths.iter().any(|(&group, &length)| may_hold_unshown_payment(&world.history, group, length)) {
         return world.count("checked.settlement.unshown_entries");
     }
-    check_remainders(world, &settlement, &statements, &known_stalls);
+    check_remainders(world, &settlement, &statements, &known_stalls, lengths);
     world.count(if is_complete { "checked.settlement.exact" } else { "checked.settlement.exit_3" });
     if is_complete {
-        check_amounts(world, &settlement, &known_stalls);
-    } else {
-        check_receipt_payouts(world, &settlement, &receipts, &log_lengths);
+        check_takings(world, &settlement, &known_stalls);
+        return check_leftovers(world, &settlement, &known_stalls);
+    }
+    check_receipt_payouts(world, &settlement, &receipts, log_lengths);
+    let is_in_file = |(group, entry): (GroupIndex, &EntryView)| {
+        !known_stalls.contains(&group) || log_lengths.get(&group).is_some_and(|&length| entry.position < length)
+    };
+    let lacks_records = |withheld: &WithheldGroup| withheld.reason != WithholdingReason::NoStatement;
+    if world.history.iter_applied_transfers().all(is_in_file) && !settlement.withheld_groups.iter().any(lacks_records) {
+        world.count("checked.settlement.exit_3.exact_takings");
+        check_takings(world, &settlement, &known_stalls);
     }
 }
 
@@ -236,7 +249,7 @@ fn sum_top_up_payouts(world: &World, settlement: &Settlement, user: UserId) -> i
     sum_payouts(settlement, world.users[user].key).min(sum_top_ups(world, user, |_| true))
 }
 
-fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<GroupIndex>) {
+fn check_takings(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<GroupIndex>) {
     let book = settlement.currencies.first().expect("tickets were issued");
     for vendor in 0..world.vendors.len() {
         let sales = sum_sales(world, |group, _| world.groups[group].vendor == Some(vendor) && stalls.contains(&group));
@@ -247,12 +260,13 @@ fn check_amounts(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<G
         let is_own = |group: GroupIndex| world.groups[group].vendor == Some(vendor);
         let cheated_sales = sum_sales(world, |group, customer| is_own(group) && world.has_cloned_ticket(customer));
         if paid + disputed != sales || disputed > cheated_sales {
-            world.report_violation(
-                ORACLE,
-                format_args!("vendor{vendor} sold {sales}, and is paid {paid} with exit status 0"),
-            );
+            world.report_violation(ORACLE, format_args!("vendor{vendor} sold {sales}, and is paid {paid}"));
         }
     }
+}
+
+fn check_leftovers(world: &mut World, settlement: &Settlement, stalls: &BTreeSet<GroupIndex>) {
+    let book = settlement.currencies.first().expect("tickets were issued");
     for user in Vec::from_iter((0..world.users.len()).filter(|&user| !world.has_cloned_ticket(user))) {
         let is_own = |key| world.users[user].tickets.iter().any(|(bearer, _)| bearer.ticket.key == key);
         let leftovers = book.tickets.iter().filter(|ticket| is_own(ticket.key)).map(|ticket| ticket.amounts.leftover);
@@ -281,16 +295,28 @@ fn check_remainders(
     settlement: &Settlement,
     statements: &[VerifiedStatement],
     stalls: &BTreeSet<GroupIndex>,
+    lengths: &FileLengths,
 ) {
     let customers = Vec::from_iter(
         (0..world.users.len()).filter(|&user| !world.users[user].tickets.is_empty() && !world.has_cloned_ticket(user)),
     );
     let Some(user) = world.choose(customers) else { return };
-    let leftovers = world.users[user].tickets.iter().map(|(bearer, _)| {
-        let remainder = compute_remainder(statements.to_vec(), build_terms(world), &bearer.ticket).ok()?;
-        remainder.stale_sources.is_empty().then_some(i128::from(remainder.leftover))
-    });
-    let Some(reissued) = leftovers.sum::<Option<i128>>() else { return world.count("checked.reissue.refused") };
+    let mut reissued = 0;
+    for (bearer, _) in &world.users[user].tickets {
+        let result = compute_remainder(statements.to_vec(), build_terms(world), &bearer.ticket);
+        let is_justified = match &result {
+            Ok(remainder) if remainder.stale_sources.is_empty() => {
+                reissued += i128::from(remainder.leftover);
+                continue;
+            }
+            Ok(remainder) => remainder.stale_sources.iter().all(|source| lengths.is_stale(world, source)),
+            Err(error) => lengths.justifies_error(world, error),
+        };
+        if !is_justified {
+            world.report_violation(ORACLE, format_args!("the files refute the refusal of `reissue`: {result:?}"));
+        }
+        return world.count("checked.reissue.refused");
+    }
     world.count("checked.reissue.exact");
     let expected = compute_true_remainder(world, user, stalls) - sum_top_up_payouts(world, settlement, user);
     if reissued != expected {
