@@ -433,11 +433,11 @@ impl Engine {
 
     pub(super) fn get_attendance(&self, now: Instant) -> Attendance<'_> {
         let (node, lost_key) = (NodeView { now, ..self.node() }, self.find_lost_sole_voter());
-        Attendance { node, monitor: &self.monitor, gossip: &self.gossip, roster: &self.report.roster, lost_key }
+        Attendance { node, monitor: &self.monitor, gossip: &self.gossip, lost_key }
     }
 
     /// Returns how many of the missing voters a quorum needs.
     pub(super) fn count_needed_voters(&self, now: Instant) -> usize {
-        compute_quorum_shortfall(&self.report.roster, &self.get_attendance(now).list_missing_voters())
+        compute_quorum_shortfall(self.ledger.roster(), &self.get_attendance(now).list_missing_voters())
     }
 }

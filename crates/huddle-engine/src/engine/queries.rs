@@ -82,7 +82,7 @@ impl Engine {
             voter_count: roster.voters.len() as u32,
             quorum: roster.get_quorum() as u32,
             tolerated_fault_count: roster.voters.len().saturating_sub(1) as u32 / 3,
-            needed_voter_count: compute_quorum_shortfall(roster, &missing_voters) as u32,
+            needed_voter_count: compute_quorum_shortfall(self.ledger.roster(), &missing_voters) as u32,
             missing_voters: missing_voters.into_iter().map(build_label).collect(),
             store_notice: self
                 .build_store_notice()

@@ -7,12 +7,12 @@ use super::{Monitor, can_detect_silence};
 use crate::node_view::NodeView;
 use crate::presence::STALL_TIMEOUT;
 
-/// What this node has heard of the voters of the reported `roster`.
+/// What this node has heard of the voters of its ledger. The reported roster of a returning node can be older, and cannot
+/// change without a quorum.
 pub(crate) struct Attendance<'a> {
     pub node: NodeView<'a>,
     pub monitor: &'a Monitor,
     pub gossip: &'a Gossip,
-    pub roster: &'a Roster,
     /// The key of the only voter, if that has reported a lost store.
     pub lost_key: Option<PublicKey>,
 }
@@ -29,7 +29,7 @@ impl<'a> Attendance<'a> {
         if !status.is_radio_on || ledger.is_closed() {
             return Vec::new();
         }
-        let voters = &self.roster.voters;
+        let voters = &ledger.roster().voters;
         let cutoff = progress.get_presence_cutoff(now, voters.len());
         // A summary names no sender and is not relayed. So an idle voter that has never been in direct range, and
         // that this node does not ping, stays as present as it last was for as long as the group is audible.
@@ -62,17 +62,17 @@ impl<'a> Attendance<'a> {
         let (unheard, NodeView { now, ledger, progress, status, .. }) = (self.list_missing_voters(), self.node);
         let is_stalled = progress.is_stalled(now) && status.is_radio_on && !ledger.is_closed();
         let is_behind = self.gossip.is_lagging(now) || self.gossip.is_group_far_ahead(now);
-        if !is_stalled || is_behind || compute_quorum_shortfall(self.roster, &unheard) > 0 {
+        if !is_stalled || is_behind || compute_quorum_shortfall(ledger.roster(), &unheard) > 0 {
             return unheard;
         }
         let is_event_overdue = |voter: &Voter| self.lacks_recent_event(voter) && needs_event(voter.id);
-        self.roster.voters.iter().filter(|voter| unheard.contains(voter) || is_event_overdue(voter)).collect()
+        ledger.roster().voters.iter().filter(|voter| unheard.contains(voter) || is_event_overdue(voter)).collect()
     }
 
     /// Returns a count that changes with [`Self::list_unavailable_voters`], which is too slow for every step.
     pub fn count_absences(&self) -> usize {
         self.list_missing_voters().len()
-            + self.roster.voters.iter().filter(|voter| self.lacks_recent_event(voter)).count()
+            + self.node.ledger.roster().voters.iter().filter(|voter| self.lacks_recent_event(voter)).count()
     }
 
     /// Returns whether `voter` is another one, of which no event has arrived within [`STALL_TIMEOUT`].
