@@ -104,10 +104,12 @@ impl State {
     }
 
     /// Keeps at most `max_count` of the exchanges that only listen. One with an unanswered request stays, because a share of
-    /// its stall restarts its retries.
+    /// its stall restarts its retries. So does one that has just ended a refresh, whose client has yet to read that.
     fn drop_quiet_exchanges(&mut self, context: &Context, now: Instant, max_count: usize) {
         let tables = context.store.lock_tables();
-        let is_droppable = |id, exchange: &Exchange| exchange.is_quiet() && !tables.customer.open_stalls.contains(id);
+        let is_droppable = |id, exchange: &Exchange| {
+            exchange.is_quiet() && !exchange.get_refresh_state(now).1 && !tables.customer.open_stalls.contains(id)
+        };
         let quiet = self.exchanges.iter().filter(|(id, exchange)| is_droppable(id, exchange));
         let mut quiet = Vec::from_iter(quiet.map(|(&group_id, exchange)| (now - exchange.used_at, group_id)));
         quiet.sort_unstable();

@@ -12,6 +12,7 @@ mod renewals;
 mod rosters;
 mod shop;
 mod stalls;
+mod statuses;
 
 use std::time::Duration;
 
