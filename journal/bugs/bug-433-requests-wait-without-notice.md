@@ -37,6 +37,22 @@ missed entries, and a quorum has signed that it lacks those. No timer decides th
 still shows whether it had. The cost is that a request which had not executed then ends as `not_member`, although the holder was only out of range. The test is
 `leave_passes_a_request_whose_result_no_member_holds`.
 
-**Open.** An id gets no prefix if it is drawn before the node has one: after that delay, with `--no-wait`, or on a wiped store. Such ids and all others wait until a member with the entries is in range. So do refunds and ticket payments, which
-need the history under any id, and all requests of a customer. The wallet counts a waiting payment against the spendable balance. A customer with a ledger
-asks no quorum, so its leave still waits. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.
+**Refunds** waited under any id, on the belief that only the history shows what remains of a payment. The ledger's state shows and enforces that. So a till that had lost
+part of its history could never refund a later sale. A refund with the prefix now waits only if its payment precedes the checkpoint and is not in the sales index, since that
+record may be lost too. The test is `refund_with_the_new_prefix_returns_a_payment_that_follows_the_missed_own_entries`.
+
+**`huddle pay` after a wipe** read the status first, and then waited for the ledger while it resolved the payee's name. It drew its id from that old status, which had neither a
+notice nor a prefix. It now reads the status again, and the stream announces a change of the prefix. On real processes, a wiped founder paid by name before it had a ledger, and the
+other member lacked its 3,000 entries: the payment stayed pending before the change, and was applied after it.
+
+**Attempts at a prefix that exists before the ledger.** Neither was kept.
+
+| Attempt | Why it fails |
+| --- | --- |
+| The command also waits while the node is joining without a ledger | Written and removed. A wiped store then looks like a newcomer, whose first payment out of range would be recorded 10 s later. It helps only a payee that is given by its key. |
+| Each process draws a random prefix, which no earlier store can have used | Argued only. A client can repeat that id on a second device, which pays it. If the first device then skips that entry by a checkpoint, it takes its id as new and pays again. The root over the missed entries has no such case. |
+
+**Open.** An id gets no prefix if it is drawn before the node has one: after that delay, with `--no-wait`, or for a payee's key on a store without a ledger. Such ids and all others wait
+until a member with the entries is in range. So do the refunds of accounts' earlier payments, ticket payments, and all requests of a customer. The wallet counts a waiting payment
+against the spendable balance. A customer with a ledger asks no quorum, so its leave still waits: its gaps hold other accounts' records, which the staff do have, so they would never
+sign that they lack all of them. `request_ends_although_no_member_holds_the_missed_own_entries` is expected to fail.

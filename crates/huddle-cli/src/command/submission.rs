@@ -154,7 +154,7 @@ impl WaitOptions {
                 );
                 if let Some(prefix) = status.new_id_prefix.as_ref().filter(|prefix| !id.as_str().starts_with(*prefix)) {
                     text += &format!(
-                        "\nIts outcome is unknown, so do not send it under another id. For a new transfer, omit --id or start it with {prefix}"
+                        "\nIts outcome is unknown, so do not send it under another id. For a new payment, omit --id or start it with {prefix}"
                     );
                 }
                 let value = Outcome { submission: &submission, group_id: status.group_id, is_copy_counted: false };
@@ -272,9 +272,12 @@ impl SubmitOptions {
         if let Some(id) = &self.id {
             check_id_in_other_groups(group, id, request).await?;
         }
-        let mut prefix = group.status.new_id_prefix.clone();
-        let uses_prefix = self.id.is_none() && !matches!(request, Request::Purchase { .. } | Request::Refund { .. });
-        if uses_prefix && may_get_id_prefix(&group.status) {
+        let uses_prefix = self.id.is_none() && !matches!(request, Request::Purchase { .. });
+        // The node may have fetched its ledger while the command resolved a name.
+        let is_outdated = uses_prefix && !group.status.is_current;
+        let status = if is_outdated { &read_latest_status(group).await } else { &group.status };
+        let mut prefix = status.new_id_prefix.clone();
+        if uses_prefix && may_get_id_prefix(status) {
             let status = group.client.wait_for_status(|status| !may_get_id_prefix(status));
             self.wait.run_before_submission(status).await;
             prefix = read_latest_status(group).await.new_id_prefix;

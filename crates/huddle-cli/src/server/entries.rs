@@ -132,5 +132,5 @@ impl UpdateSource {
 
 fn is_reportable_change(old: &Status, new: &Status) -> bool {
     let summarize = |status: &Status| (status.phase, status.is_current, status.epoch, status.needed_voter_count);
-    summarize(old) != summarize(new) || old.store_notice != new.store_notice
+    summarize(old) != summarize(new) || old.store_notice != new.store_notice || old.new_id_prefix != new.new_id_prefix
 }

@@ -28,10 +28,15 @@ impl Planner<'_> {
 
     /// Returns whether the result of `request` under `id` may depend on an [unknown entry](crate::node_view::NodeView::has_unknown_entries).
     pub fn depends_on_unknown_entries(&self, id: &SubmissionId, request: &Request) -> bool {
-        // Under any id, the history shows which price codes are paid, and what remains of a ticket or a refunded payment.
+        // Under any id, the history shows which price codes are paid, and what remains of a ticket. The ledger shows what remains
+        // of a refunded payment, but an earlier one may be lost with the history, unless the sales index has it.
+        let may_be_lost = |position| {
+            position < self.node.local.unknown_entries_end && self.node.ledger.sales().find_sale(position).is_none()
+        };
         self.node.has_unknown_entries()
             && (self.node.compute_new_id_prefix().is_none_or(|prefix| !id.as_str().starts_with(&prefix))
-                || matches!(request, Request::Purchase { .. } | Request::Refund { .. })
+                || matches!(request, Request::Purchase { .. })
+                || matches!(request, Request::Refund { position, .. } if may_be_lost(*position))
                 || self.needs_draw(self.estimate_debit(request)))
     }
 

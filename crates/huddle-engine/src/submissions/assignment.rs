@@ -80,6 +80,9 @@ impl OutboxEditor<'_, '_> {
             if let Some(client) = self.outbox.get_request(index).filter(|_| deferred.is_restoring_log) {
                 deferred.total_debit =
                     deferred.total_debit.saturating_add(self.planner().estimate_debit(&client.request));
+                if let Request::Refund { position, .. } = client.request {
+                    deferred.refunded_positions.insert(position);
+                }
             }
             return Ok(Attempt::Finished);
         }

@@ -127,7 +127,8 @@ pub struct Status {
     #[serde(default)]
     pub holds_only_copy: bool,
     /// Present while the node lacks entries that this account may have submitted. None of them has an id that starts with
-    /// this text, so a request with such an id does not wait for them, unless it is a purchase or a refund or needs a ticket.
+    /// this text, so a request with such an id does not wait for them, unless it needs a ticket, or is
+    /// a purchase or the refund of a payment that may be among them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub new_id_prefix: Option<String>,
     /// Keys of the roster.

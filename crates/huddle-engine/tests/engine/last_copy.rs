@@ -137,6 +137,30 @@ fn only_an_id_with_the_new_prefix_is_paid_if_no_member_holds_the_missed_own_entr
     assert_eq!(engine.get_balance().final_balance, balance.final_balance - 5);
 }
 
+/// Bug 433.
+#[test]
+fn refund_with_the_new_prefix_returns_a_payment_that_follows_the_missed_own_entries() {
+    let mut network = create_group_with_lost_records();
+    network.complete_transfer(1, "payment", 0, 7);
+    network.run_for(Duration::from_secs(2));
+    let position = network.devices[1].engine.get_submission(&"payment".parse().unwrap()).unwrap().position.unwrap();
+    let balance = network.devices[0].engine.get_balance().final_balance;
+    let cases = [
+        ("possibly-paid".to_owned(), SubmissionState::Pending),
+        (build_new_id(&network, "first"), SubmissionState::Applied),
+    ];
+    for (id, expected_state) in cases {
+        let request = Request::Refund { position, amount: Some(4), reference: String::new() };
+        let id = network.devices[0].engine.submit(network.now, id.parse().unwrap(), request).unwrap().id;
+        network.run_for(Duration::from_secs(30));
+        assert_eq!(network.devices[0].engine.get_submission(&id).unwrap().state, expected_state, "{id}");
+    }
+    let request = Request::Refund { position, amount: Some(4), reference: String::new() };
+    let id = build_new_id(&network, "excess").parse().unwrap();
+    assert_eq!(network.devices[0].engine.submit(network.now, id, request).unwrap_err().get_code(), "refund_too_large");
+    assert_eq!(network.devices[0].engine.get_balance().final_balance, balance - 4);
+}
+
 #[test]
 fn id_with_the_new_prefix_is_not_paid_again_after_another_restore() {
     for is_certified in [false, true] {
