@@ -6,5 +6,6 @@
   with `log_unavailable` if another device has held the key, because no stall lists a customer's purchases. The command line already had its own checks, and takes both errors as "not known".
 - **First attempt.** It did not require a current node. Five of 4,000 seeds then still got `false`: the rollback counter of a member without a vote does not reveal each backup.
 - **Cost.** After a restart, a restore or a join, an unused id gets no answer until the node has caught up.
-- **Limit.** A node that runs out of range remains current, and cannot know what a second device of its key pays meanwhile.
+- **Limit.** A node that runs out of range remains current, and cannot know what a second device of its key pays meanwhile. Nor can the device that created a key know that a later one
+  has paid at a visited stall; repeating the id there does not pay again.
 - **Test.** The device simulation's `finality` oracle looks up each applied id on every store that does not know it.

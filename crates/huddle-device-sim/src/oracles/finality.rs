@@ -27,13 +27,14 @@ pub fn check_durability(
     }
 }
 
-/// A store that does not know the submission at `index` never denies it once it has read applied, unless a second device
-/// runs it, which remains current while the user pays out of its range.
+/// A store that does not know the submission at `index` never denies it once it has read applied, unless it is that of an
+/// earlier device. That remains current while the user pays out of its range, and no stall tells a customer of a later device.
 pub fn check_lookup(world: &mut World, device: DeviceId, group: GroupIndex, index: usize) {
     let Submission { user, id, request, answers, .. } = &world.history.submissions[index];
-    if answers[&group].is_none_or(|answer| answer.state != SubmissionState::Applied)
-        || world.users[*user].device != device
-    {
+    let is_replaced = world.devices[device + 1..].iter().any(|each| each.owner == *user);
+    let is_exempt = world.users[*user].device != device
+        || is_replaced && world.users[*user].is_light && world.groups[group].vendor.is_some();
+    if answers[&group].is_none_or(|answer| answer.state != SubmissionState::Applied) || is_exempt {
         return;
     }
     match world.query_group(device, group, |each| each.look_up_submission(id.clone(), request.clone())) {

@@ -7,8 +7,10 @@ use huddle_types::Instant;
 
 use crate::world::{DeviceId, GroupIndex, World};
 
-/// Two devices' clocks differ by up to 4 s, and a deadline is rounded to a second.
-const CLOCK_ERROR: Duration = Duration::from_secs(5);
+/// Two devices' clocks differ by up to 4 s, and a customer's reading of the stall's is older by a frame's delay.
+const CLOCK_ERROR: Duration = Duration::from_millis(4250);
+/// The clocks are compared in whole seconds, which only delays a mark.
+const ROUNDING_ERROR: Duration = Duration::from_secs(1);
 
 /// A price code that a customer has paid.
 pub struct PricedSale {
@@ -45,9 +47,9 @@ pub fn record_status(world: &mut World, device: DeviceId, group: GroupIndex, sta
     let now = world.scheduler.get_time();
     for sale in world.history.priced_sales.iter_mut().filter(|sale| (sale.seller, sale.group) == (device, group)) {
         let Some(deadline) = sale.deadline else { continue };
-        if now + CLOCK_ERROR / 2 < deadline {
+        if now + CLOCK_ERROR < deadline {
             sale.timely_length = status.log_head.length;
-        } else if now > deadline + CLOCK_ERROR {
+        } else if now > deadline + CLOCK_ERROR + ROUNDING_ERROR {
             sale.overdue_length.get_or_insert(status.log_head.length);
         }
     }
