@@ -231,12 +231,14 @@ impl Failover {
             }
             false
         });
+        // A device that has left or lost a failover stall and joined it again can be the till of two with one origin.
+        own_stalls.retain(|(origin, _)| state.watches.get(origin).is_some_and(|watch| watch.next_invite_at <= now));
         for (origin, own_id) in own_stalls {
             if let Some(watch) = state.watches.get_mut(&origin).filter(|watch| watch.next_invite_at <= now) {
                 (watch.next_invite_at, watch.has_heard_frame) = (now + watch.invite_interval, false);
                 watch.invite_interval = (watch.invite_interval * 2).min(MAX_INVITE_INTERVAL);
-                self.submit_job(device, move |node| node.invite_staff(origin, own_id));
             }
+            self.submit_job(device, move |node| node.invite_staff(origin, own_id));
         }
         // An engine must not be called under this lock, because a late timer runs within that call.
         drop(state);
