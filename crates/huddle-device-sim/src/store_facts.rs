@@ -18,6 +18,8 @@ struct VoteHolder {
     weight: usize,
     /// The length of the log when the id was last used. A later `VoterAdded` assigns an id that the device has not used.
     log_length: u64,
+    /// Whether the device has since shown a store notice while a voter's store was lost, so that it may have vouched for a cut.
+    is_in_renewal: bool,
 }
 
 #[derive(Default)]
@@ -36,9 +38,11 @@ impl StoreFacts {
         self.unrecovered_users.insert(user);
     }
 
-    /// Records that the data directory of `user` is replaced. Only the state directory of a vote's holder outlasts that.
+    /// Records that the data directory of `user` is replaced. Only the state directory of a vote's holder outlasts that,
+    /// and it cannot vouch for a second cut.
     pub fn record_overwrite(&mut self, user: UserId) {
-        self.vote_holders.retain(|&each, holder| each != user || holder.weight == HOLDER_WEIGHT);
+        self.vote_holders
+            .retain(|&each, holder| each != user || holder.weight == HOLDER_WEIGHT && !holder.is_in_renewal);
     }
 
     /// Records that `user` starts to retire `device`, which then vouches for nothing. Only an intact store passes a weight on.
@@ -57,8 +61,12 @@ impl StoreFacts {
     /// Records that `device` of `user` shows `status`. `is_only_device` says that no other device of that user is on.
     pub fn record_status(&mut self, user: UserId, device: DeviceId, is_only_device: bool, status: &Status) {
         if status.phase == Phase::Voting {
-            let holder = VoteHolder { device, weight: HOLDER_WEIGHT, log_length: status.log_head.length };
+            let holder =
+                VoteHolder { device, weight: HOLDER_WEIGHT, log_length: status.log_head.length, is_in_renewal: false };
             self.vote_holders.insert(user, holder);
+        }
+        if let Some(holder) = self.vote_holders.get_mut(&user).filter(|holder| holder.device == device) {
+            holder.is_in_renewal |= status.store_notice.is_some() && !self.unrecovered_users.is_empty();
         }
         let has_no_vote = status.is_current && !status.voters.contains(&status.key);
         if is_only_device && (status.phase == Phase::Voting || has_no_vote) {
