@@ -1,11 +1,20 @@
-# Bug 1171: relays miss an event while hop counts change
+# Bug 1171: relays missed events on a lossless line
 
-- **Found by** `relays_alone_carry_events_along_a_lossless_line`, when other changes redrew its seeded run. **Still open**, and that test is expected to fail.
-- **Symptom.** On a lossless line of 24 voters over four hops, some members never get an event from a relay. The test removes coded repair and pulls, so they stop ordering.
-  In the product those replace the event like any lost one.
-- **Frequency.** The test's network fails on 3 of seeds 1 to 16 with release 0.5.0, and on 6 at `5d40f260`. That is too few runs to show a regression or to exclude one.
-- **Probable cause.** A member with a backlog reports each distance above 1 as one hop more, and its neighbors derive their own distances from that report.
-  Backlogs come and go, so the reports change in most turns. On seed 1, members 2 to 7 all verified voter 20's event 47, and members 0 and 1 never did.
-  Member 0 had last reported 4 hops to that voter, and members 2 to 7 alternated between 3 and 4 or between 4 and 5. A member relays only for a neighbor that
-  is farther than itself, and not if another that reported being as near has precedence. The individual decisions were not traced.
-- **Next.** Report the backlog as a flag beside the true distances. That changes the wire format, and was not tried.
+- **Found by** `relays_alone_carry_events_along_a_lossless_line`, when other changes redrew its seeded run.
+- **Symptom.** On a lossless line of 24 voters over four hops, some members never got an event from a relay. The test removes coded repair and pulls, so they stopped ordering.
+  In the product those replaced the event like any lost one.
+- **First cause.** A member with a backlog reports each distance above 1 as one hop more, and its neighbors derived their own distances from that report.
+  Backlogs come and go, so the distances behind such a member changed in most turns, and two relays could each leave an event to the other. That step is inferred from the gain of its fix.
+- **Second cause.** A relay kept one event per voter for its next turn, and dropped the oldest. One late parent releases several periods' events at once, so each
+  of the three runs that still failed dropped over 1,200 events.
+- **Fix.** A receiver subtracts that hop before it derives its own distance. The header of the frame already has a flag for the backlog, so no format changes. The queue holds four events per voter.
+- **Test.** That test passes on its 16 seeds, without its mark.
+- **Cost.** None measured. `multi_hop` has a p99 of at most 2.7 s on three seeds, against 2.8 s.
+- **Wrong guess.** That the first fix needed a new wire format.
+
+| Build | Failures on seeds 1 to 48 |
+| --- | --- |
+| Before | 7 |
+| True distances | 3 |
+| Also two events per voter | 1 |
+| Also four events per voter. Kept. | 0 |

@@ -28,10 +28,19 @@ The first fix alone changed nothing measurable; the other three were measured to
 **Failed attempts.** Pulls at most once per period during a flood, no sync probes during one, and half the turns' share for a stream: none gave a clear gain on 3 to 5 seeds.
 
 **What remains.** With 26 of 80 running `fork_bomb`, two seeds converged 43 and 65 s after the load. With [the estimate of the transport's queue](../transport-queue.md) seed 1 takes 13 s,
-and the p99 of `flood` is about 10 s. Four customers that flood a stall delay payments by over 3 s. No fix was tried for the
+and the p99 of `flood` is about 10 s. No fix was tried for the
 [limits on live events and on an election's length](../../docs/safety.md#limits-of-the-liveness-argument).
 
-**Tests.** `several_flooders_delay_no_payment_by_seconds` is expected to fail. `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks` allows 25 s.
+**Tests.** `a_third_of_the_voters_cannot_stop_the_group_by_a_flood_of_forks` allows 25 s.
 
 **Later runs.** `flood` converged on seeds 5531 to 5533 at `cdc6b28`, and on 5561 with the later fixes of bug 426, with a p99 of 19 to 56 s. At `1f7a073`, 13 flooders of 40 at 500 kbit/s stall seed 3,
 with 4,113 transfers pending 60 s after the load. The checker reports that a third of a roster was dishonest, so an honest voter had been suspended: [bug 478](bug-478-flooders-stall-a-roster-after-a-suspension.md).
+
+## Four flooding customers
+
+- **Cause.** A voter queued its replies to all clock queries under one recipient, `Requesters`, whose queue holds 8. Replies to a flood displaced those to a paying customer, which cannot sign a
+  purchase without a quorum's. The customers sent 117 queries for 14 payments. A flood of pings did no harm, because each sender has its own queue.
+- **Fix.** These replies are queued by the address of the query.
+- **Test.** `several_flooders_delay_no_payment_by_seconds`. Four of its six paying customers were the flooders themselves, and a flooder's own query still competes with its flood: the
+  median fell from 2.3 to 1.0 s, and the slowest payment took 7.0 s instead of 5.6. The flooders are now four further devices, so all six customers are honest, and the limit is still 3 s.
+- **Not changed.** Confirmations of a handover share the queue of `Requesters` with each other.

@@ -9,7 +9,7 @@ use huddle_ledger::Ledger;
 use huddle_link::{MemberId, Recipient};
 use huddle_store::{Result as StoreResult, Store};
 use huddle_types::{
-    Account, AccountId, EventRef, Instant, Item, Position, PublicKey, ReadHorizon, SecretKey, Verifier, VoterId,
+    Account, AccountId, EventRef, Instant, Item, PeerId, Position, PublicKey, ReadHorizon, SecretKey, Verifier, VoterId,
 };
 use rand::rngs::ChaCha20Rng;
 
@@ -23,6 +23,8 @@ use crate::{Fault, SubmissionView};
 /// An output of a component.
 pub(crate) enum Effect {
     Message(Recipient, Message),
+    /// A message that answers a request from this address.
+    Reply(PeerId, Recipient, Message),
     /// The group must order this item.
     Item(Item),
     /// The group must certify a checkpoint that covers this position.

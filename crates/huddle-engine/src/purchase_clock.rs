@@ -230,6 +230,6 @@ pub(crate) fn handle_clock_query(context: &mut Context, sender: Sender, query: &
     {
         let is_overheard = is_broadcast && !query.is_relayed;
         let recipient = if is_overheard { Recipient::Requesters } else { Recipient::Member(sender.member) };
-        context.send_message(recipient, Message::ClockReply(reply));
+        context.push_effect(Effect::Reply(sender.peer, recipient, Message::ClockReply(reply)));
     }
 }

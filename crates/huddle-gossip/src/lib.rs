@@ -4,6 +4,7 @@
 //! fill a different gap at each receiver. A member pulls what those do not supply. All of this only accelerates ordering:
 //! a member that still waits gets a neighbor's journal from `huddle-catchup`. [`Gossip`] is the entry point.
 
+mod answer_tracker;
 mod coding;
 mod collisions;
 mod cpu_load;

@@ -15,12 +15,15 @@ use rustc_hash::FxBuildHasher;
 
 use crate::loss_meter::get_range_timeout;
 use crate::pool::Table;
-use crate::wire::HopCounts;
+use crate::wire::{FrameFlags, HopCounts};
 
 /// A member that hears fewer of the voters gets the other events from relays. Otherwise they count as lost.
 pub(crate) const MIN_ONE_HOP_FRACTION: f64 = 0.8;
 /// A member that hears fewer of the voters gets no more symbols from each, and relies on pulls.
 pub(crate) const MIN_SENDER_FRACTION: f64 = 0.3;
+/// One late parent releases several periods' events at once. After a longer backlog, the receivers have pulled the older
+/// events elsewhere.
+const MAX_QUEUED_EVENTS_PER_VOTER: usize = 4;
 
 #[derive(Default)]
 struct Neighbor {
@@ -30,9 +33,17 @@ struct Neighbor {
     is_in_roster: bool,
     hop_counts: BTreeMap<VoterId, u8>,
     needs_relays: bool,
+    /// Whether its counts above 1 are one too high, because it has a backlog.
+    has_backlog: bool,
 }
 
 impl Neighbor {
+    /// Returns its hops to `voter`. A backlog comes and goes with each turn, and must not change the distances behind it.
+    fn get_distance(&self, voter: VoterId) -> Option<u8> {
+        let &count = self.hop_counts.get(&voter)?;
+        Some(count - u8::from(self.has_backlog && (3..HopCounts::MAX_COUNT).contains(&count)))
+    }
+
     /// Returns whether this is a voter that reports no path to `creator`. A report outside a turn counts only if the
     /// reachable voters are no quorum.
     fn is_voter_disconnected_from(&self, creator: VoterId) -> bool {
@@ -72,20 +83,25 @@ impl Relay {
         self.own.needs_relays || self.neighbors.values().any(|neighbor| neighbor.needs_relays)
     }
 
-    /// Records the `report` of `peer`, whose voter id is `voter`. It counts as a relay only if `is_turn`.
+    /// Records the `report` of `peer`, whose voter id is `voter`. It counts as a relay only if `flags` are a turn's.
     pub fn record_report(
         &mut self,
         peer: PeerId,
         voter: Option<VoterId>,
-        is_turn: bool,
+        flags: FrameFlags,
         report: &HopCounts,
         table: &Table,
     ) {
         let voters = table.epochs.iter().find(|&(epoch, _)| epoch == report.epoch).map_or(&[][..], |(_, ids)| ids);
         let hop_counts = BTreeMap::from_iter(voters.iter().copied().zip(report.iter_counts()));
         let is_in_roster = voter.is_some_and(|voter| voters.contains(&voter));
-        *self.neighbors.get_or_insert(self.active_time, peer) =
-            Neighbor { voter: voter.filter(|_| is_turn), is_in_roster, hop_counts, needs_relays: report.needs_relays };
+        *self.neighbors.get_or_insert(self.active_time, peer) = Neighbor {
+            voter: voter.filter(|_| flags.is_turn),
+            is_in_roster,
+            hop_counts,
+            needs_relays: report.needs_relays,
+            has_backlog: flags.has_backlog && report.needs_relays,
+        };
     }
 
     /// Drops old reports, now that the group has been active for another `elapsed`, and decides whether to ask for relays.
@@ -104,7 +120,7 @@ impl Relay {
             return 1;
         }
         let relays = self.neighbors.values().filter(|neighbor| neighbor.voter.is_some());
-        let counts = relays.filter_map(|neighbor| neighbor.hop_counts.get(&voter));
+        let counts = relays.filter_map(|neighbor| neighbor.get_distance(voter));
         counts.fold(HopCounts::MAX_COUNT, |least, count| least.min(count + 1))
     }
 
@@ -139,8 +155,7 @@ impl Relay {
         };
         if self.neighbors.values().any(is_receiver) {
             self.queue.push_back(compact.clone());
-            // After a backlog, the receivers have pulled the older events elsewhere.
-            if self.queue.len() > table.get_voters().len() {
+            if self.queue.len() > MAX_QUEUED_EVENTS_PER_VOTER * table.get_voters().len() {
                 self.queue.pop_front();
             }
         }
@@ -169,7 +184,9 @@ mod tests {
     fn is_relay_requested(reporter: Option<VoterId>, is_turn: bool, hop_counts: [u8; 4]) -> bool {
         let (mut relay, mut table) = (Relay::default(), Table::default());
         table.add_epoch(1, (0..4).map(VoterId).collect());
-        relay.record_report(PeerId(0), reporter, is_turn, &HopCounts::new(1, true, hop_counts.into_iter()), &table);
+        let mut flags = FrameFlags::default();
+        flags.is_turn = is_turn;
+        relay.record_report(PeerId(0), reporter, flags, &HopCounts::new(1, true, hop_counts.into_iter()), &table);
         relay.has_disconnected_voter(VoterId(3))
     }
 

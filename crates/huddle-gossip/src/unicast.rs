@@ -12,6 +12,8 @@ use huddle_types::{ChannelEstimate, Destination, Instant, Medium, PeerId, Roster
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
+use crate::answer_tracker::AnswerTracker;
+
 const MAX_NEIGHBOR_COUNT: usize = 256;
 /// With up to this many links, the transport copies a turn to all of them. A shared channel affords no more copies.
 const MAX_SPARSE_LINK_COUNT: usize = 8;
@@ -67,6 +69,8 @@ pub(crate) struct Unicast {
     hello_count: u32,
     /// A member that has said since the last pull that it holds the missing events.
     pub suggested_server: Option<MemberId>,
+    /// `None` unless the channel is shared.
+    pub answer_tracker: Option<AnswerTracker>,
 }
 
 impl Unicast {
@@ -83,6 +87,7 @@ impl Unicast {
             hello_at,
             hello_count,
             suggested_server: None,
+            answer_tracker: (medium == Medium::SharedUnicast).then(AnswerTracker::default),
         }
     }
 
@@ -170,6 +175,11 @@ impl Unicast {
         self.is_shared && !self.is_sparse() && self.voters.len() > MAX_SPARSE_LINK_COUNT + 1
     }
 
+    /// Returns whether the other voters send their turns only to this node.
+    pub fn is_hub(&self) -> bool {
+        self.own_voter.is_some() && self.has_hub() && self.find_hub().is_none()
+    }
+
     /// Lists the receivers of a turn, first those that speak next.
     pub fn list_turn_receivers(&self, now: Instant, period: Duration) -> Vec<Destination> {
         let mut voters = self.list_voters();
@@ -195,8 +205,15 @@ impl Unicast {
         voters.into_iter().map(|(peer, _)| Destination::Peer(peer)).collect()
     }
 
-    /// Chooses the receiver of a pull that should go to `server`, and counts the pull as unanswered.
-    pub fn select_server(&mut self, now: Instant, server: Option<VoterId>, rng: &mut impl Rng) -> Option<PeerId> {
+    /// Chooses the receiver of a pull that should go to `server`, and counts the pull as unanswered. A server with nothing
+    /// new sends no answer, so the hub loses its role only by pulls for which `is_answer_expected`.
+    pub fn select_server(
+        &mut self,
+        now: Instant,
+        server: Option<VoterId>,
+        is_answer_expected: bool,
+        rng: &mut impl Rng,
+    ) -> Option<PeerId> {
         let suggested = self.suggested_server.take().filter(|_| rng.random_bool(SUGGESTION_PROBABILITY));
         let voters = self.list_voters();
         let is_hub = |(_, neighbor): &&(PeerId, &Neighbor)| {
@@ -220,9 +237,10 @@ impl Unicast {
             None => *Vec::from_iter(&self.neighbors).choose_weighted(rng, get_weight).ok()?.0,
         };
         self.answer_bytes /= 2.0;
+        let increment = u32::from(is_answer_expected || !self.has_hub());
         let neighbor = self.neighbors.get_mut(&peer)?;
         (neighbor.pulled_at, neighbor.unanswered_count) =
-            (now, MAX_UNANSWERED_COUNT.min(neighbor.unanswered_count + 1));
+            (now, (neighbor.unanswered_count + increment).clamp(1, MAX_UNANSWERED_COUNT));
         Some(peer)
     }
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use huddle_bench::report::Report;
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::run_scenario;
+use rayon::prelude::*;
 
 use crate::TestGroup;
 
@@ -47,17 +49,32 @@ fn voters_that_hear_each_other_only_through_a_customer_keep_ordering() {
     }
 }
 
+/// Simulates a stall over two hops whose customers hold a ledger, with the further scenario keys in `settings`.
+fn run_distant_customers(settings: &str, seed: u64) -> Report {
+    let text = format!(
+        "name = 'test'\nseed = {seed}\nduration_s = 60\nradio.hop_count = 2\nload.transfers_per_s = 5\n\
+         group = {{ members = 16, staff_count = 4, has_full_customers = true }}\n{settings}"
+    );
+    let report = run_scenario(&Scenario::parse(&text, &[]).unwrap()).unwrap();
+    assert!(report.findings.violations.is_empty() && report.findings.transfers.applied > 100, "{report}");
+    report
+}
+
+/// Bug 490.
+#[test]
+fn customers_with_a_ledger_pay_within_20_s_over_two_hops() {
+    (1..5).into_par_iter().for_each(|seed| {
+        let report = run_distant_customers("drain_s = 20", seed);
+        assert!(report.findings.transfers.pending == 0 && report.findings.latency_ms.p99 < 20_000.0, "{report}");
+    });
+}
+
 #[test]
 #[should_panic(expected = "bug 490")]
 fn customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores() {
-    let text = "name = 'test'\nduration_s = 60\nradio.hop_count = 2\nload.transfers_per_s = 5\n\
-        group = { members = 16, staff_count = 4, has_full_customers = true }\n\
-        fault = [{ at_s = 10, kind = 'wipe_disk', count = 3, spread_s = 20, duration_s = 1 }]";
-    let reports = [2, 4].map(|seed| run_scenario(&Scenario { seed, ..Scenario::parse(text, &[]).unwrap() }).unwrap());
-    for report in &reports {
-        assert!(report.findings.violations.is_empty() && report.findings.transfers.applied > 100, "{report}");
-    }
-    for report in &reports {
+    let faults = "fault = [{ at_s = 10, kind = 'wipe_disk', count = 3, spread_s = 20, duration_s = 1 }]";
+    for seed in 1..=16 {
+        let report = run_distant_customers(faults, seed);
         assert!(
             report.findings.transfers.pending == 0 && report.findings.latency_ms.p99 < 10_000.0,
             "bug 490: {report}"

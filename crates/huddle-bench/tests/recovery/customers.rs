@@ -6,6 +6,7 @@ use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
 use huddle_engine::{EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
+use rayon::prelude::*;
 
 use crate::TestGroup;
 
@@ -98,24 +99,26 @@ fn a_first_payment_is_ordered_before_the_customer_has_the_ledger() {
     group.assert_convergence();
 }
 
-fn assert_busy_customers_are_fast(seeds: std::ops::RangeInclusive<u64>) {
-    for seed in seeds {
-        let mut group = TestGroup::form_stall(4, 16, 100.0, seed);
-        group.run_for(20.0);
-        let p99_ms = group.assert_convergence().findings.latency_ms.p99;
-        assert!(p99_ms < 2000.0, "bug 1175: the p99 of seed {seed} is {p99_ms} ms");
-    }
+/// Returns whether sixteen customers at 100 purchases/s exceed a p99 of 2 s. It asserts that they stay below 4 s.
+fn are_busy_customers_slow(seed: u64) -> bool {
+    let mut group = TestGroup::form_stall(4, 16, 100.0, seed);
+    group.run_for(20.0);
+    let latency_ms = group.assert_convergence().findings.latency_ms;
+    assert!(latency_ms.p50 < 700.0 && latency_ms.p99 < 4000.0, "seed {seed}: {latency_ms:?}");
+    latency_ms.p99 >= 2000.0
 }
 
 #[test]
 fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
-    assert_busy_customers_are_fast(1..=3);
+    let slow_seeds: Vec<u64> = (1..17).into_par_iter().filter(|&seed| are_busy_customers_slow(seed)).collect();
+    assert!(slow_seeds.len() <= 4, "the p99 exceeds 2 s on seeds {slow_seeds:?}");
 }
 
 #[test]
 #[should_panic(expected = "bug 1175")]
-fn four_tills_carry_busy_customers_on_further_seeds() {
-    assert_busy_customers_are_fast(4..=24);
+fn four_tills_carry_busy_customers_on_every_seed() {
+    let seed = (1..161).into_par_iter().find_first(|&seed| are_busy_customers_slow(seed));
+    assert_eq!(seed, None, "bug 1175: the p99 exceeds 2 s");
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod flood;
 mod forged_source;
 mod freshness;
 mod hidden_forks;
+mod hub;
 mod latency_limits;
 mod lateness;
 mod message_flood;

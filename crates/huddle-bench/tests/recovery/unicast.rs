@@ -98,35 +98,10 @@ fn small_frames_get_coded_repair() {
 }
 
 #[test]
-#[should_panic(expected = "no convergence")] // "bug 1176"
-fn joiners_do_not_collapse_a_slow_shared_channel() {
-    for seed in 1..=16 {
-        run_converging(&format!(
-            "seed = {seed}\ngroup.members = 12\nload.transfers_per_s = 30\n\
-             radio = {{medium = 'shared_unicast', bitrate_bps = 250000}}\n\
-             fault = [{{at_s = 1, kind = 'join', count = 4}}]"
-        ));
-    }
-}
-
-#[test]
 fn voters_pull_from_the_joiners_that_have_replaced_their_links() {
     run_converging(
         "group.members = 4\nload.transfers_per_s = 5\nradio = {medium = 'unicast', max_links = 6}\n\
          fault = [{at_s = 0.5, kind = 'disconnect', count = 2, duration_s = 8},\
                   {at_s = 1, kind = 'join', count = 12, spread_s = 6}]",
     );
-}
-
-/// Bug 3182. The group is idle before most payments.
-#[test]
-fn hub_notifies_idle_voters_of_a_payment() {
-    for seed in 1..=3 {
-        let text = format!(
-            "name = 'idle'\nseed = {seed}\nduration_s = 90\ngroup.members = 12\nload.transfers_per_s = 0.1\n\
-             radio.medium = 'shared_unicast'"
-        );
-        let report = run_scenario(&Scenario::parse(&text, &[]).unwrap()).unwrap();
-        assert!(crate::is_successful(&report) && report.findings.latency_ms.p99 < 10_000.0, "{report}");
-    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use huddle_consensus::Consensus;
 use huddle_gossip::Gossip;
-use huddle_types::{EventId, Genesis, Instant, Operation, Voter};
+use huddle_types::{EventId, Genesis, Instant, Item, Operation, Voter};
 use rand::RngExt;
 
 use super::queue_operation;
@@ -19,6 +19,8 @@ use crate::outbox::Outbox;
 
 /// A node that learns later that its probe was ordered may have missed an outage since. Each such probe doubles the timeout.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+/// On a slow channel the timeout is this many periods, of which carrying and ordering take about 7.
+const PROBE_TIMEOUT_PERIODS: u32 = 10;
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// Events that are ordered within this time of a node's return may be old ones that it has only just fetched.
 const REPLAY_TIME: Duration = Duration::from_secs(3);
@@ -69,6 +71,15 @@ fn is_quorum_in_range(NodeView { now, ledger, .. }: NodeView, gossip: &Gossip) -
     ledger.roster().voters.iter().filter(is_in_range).count() >= ledger.roster().get_quorum()
 }
 
+/// Returns whether a quorum has created events that descend from one which carries this node's `operation`.
+fn has_quorum_seen_entry(node: NodeView, consensus: &Consensus, operation: &Operation) -> bool {
+    let is_own_run = |item: &Item| match item {
+        Item::Carried(run) => run.key == node.key && run.entries.operations.contains(operation),
+        _ => false,
+    };
+    consensus.iter_certified_payload_events().any(|event| event.body().payload.items.iter().any(is_own_run))
+}
+
 impl QuorumProbe {
     /// Uses `operation`, a `Join` or a `Barrier` that was queued at `now`, as the probe.
     pub fn start_with_entry(&mut self, now: Instant, operation: Operation) {
@@ -103,6 +114,16 @@ impl QuorumProbe {
             *self = Self::default();
             return true;
         }
+        let timeout =
+            PROBE_TIMEOUT.max(inputs.gossip.get_period() * PROBE_TIMEOUT_PERIODS) * (1 << self.backoff_exponent);
+        if let Some((Target::PendingEntry(operation), started_at)) = &self.running
+            && node.now - *started_at <= timeout
+            && is_large_roster_addition(node)
+            && has_quorum_seen_entry(node, inputs.consensus, operation)
+        {
+            *self = Self::default();
+            return true;
+        }
         let next_event = find_next_event(context.node()).filter(|_| !inputs.is_chain_broken);
         let has_pending_entry = outbox.iter_operations(context.node().get_final_nonce()).any(is_probe_entry);
         self.running.take_if(|(target, _)| match target {
@@ -116,7 +137,7 @@ impl QuorumProbe {
             Target::OrderedEntry => true,
         };
         if let Some((_, started_at)) = self.running.take_if(|(target, _)| is_ordered(target)) {
-            if context.now - started_at <= PROBE_TIMEOUT * (1 << self.backoff_exponent) {
+            if context.now - started_at <= timeout {
                 *self = Self::default();
                 return true;
             }

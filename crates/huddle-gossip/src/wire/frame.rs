@@ -73,7 +73,7 @@ impl Feedback {
 }
 
 /// What the header of a frame says. It can be read without the sender's roster.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct FrameFlags {
     /// See [`Frame::is_turn`].
     pub is_turn: bool,

@@ -4,14 +4,14 @@ use huddle_gossip::wire::{HopCounts, Section};
 use huddle_radio::RadioConfig;
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, attribute_unordered_events, start_network};
+use crate::{SECOND, assert_convergence, start_network};
 
 fn start_line(member_count: u32, hop_count: u32) -> Network {
     start_network(member_count, RadioConfig { hop_count, ..RadioConfig::default() })
 }
 
+/// Bug 1171.
 #[test]
-#[should_panic(expected = "bug 1171")]
 fn relays_alone_carry_events_along_a_lossless_line() {
     for seed in 1..=16 {
         let mut network = Network::new(24, RadioConfig { hop_count: 4, loss: 0.0, ..RadioConfig::default() }, seed);
@@ -23,7 +23,7 @@ fn relays_alone_carry_events_along_a_lossless_line() {
             });
         }
         network.run_for(5 * SECOND);
-        attribute_unordered_events("bug 1171", || assert_convergence(&mut network, 4 * SECOND));
+        assert_convergence(&mut network, 4 * SECOND);
     }
 }
 
