@@ -1,6 +1,6 @@
 # Bug 427: honest groups do not form
 
-**Found by** the scenarios `campsite`, `market` and `multi_hop`. **Still open for six hops**, which can take over 180 s.
+**Found by** the scenarios `campsite`, `market` and `multi_hop`. **Still open for six hops**, which take about 140 s.
 
 **How it showed.** Tens of groups on one channel, and groups over three hops, had not formed after 180 s.
 
@@ -69,5 +69,20 @@ a start in a group that is never idle it can take 100 s longer to become current
 | Relays pass on unverified events | p99 over six hops fell from 12 s to 8 s, but a forger could get honest relays suspected. Dropped. |
 | A member that is behind serves no unsigned request; a larger factor for hidden senders | No clear gain. Dropped. |
 
-**Tests.** `group_forms_over_three_broadcast_hops` again requires 45 s, now of each of five seeds. `thirty_members_form_a_group_over_six_hops_on_a_third_of_the_seeds`,
-`event_that_arrives_before_its_parent_gets_that_parents_ancestry` and `forty_stalls_form_at_once_on_one_channel` pass. `thirty_members_form_a_group_over_six_hops` is expected to fail.
+**Tests.** `group_forms_over_three_broadcast_hops` again requires 45 s, now of each of five seeds.
+`event_that_arrives_before_its_parent_gets_that_parents_ancestry` and `forty_stalls_form_at_once_on_one_channel` pass.
+
+## Six hops again
+
+In a trace of seed 1 the roster grew by one or two voters every 4 to 14 s, and the members beyond its range were 25 to 40 s behind. Each step orders a `Resume` and then a checkpoint, at a latency of about 8 s.
+
+| Seeds 1 to 9, simulated | Formation: median and longest | Suspensions of present voters |
+| --- | --- | --- |
+| `da87f10c` | 152 s; one seed over 300 s | 30 in 8 runs |
+| With the silence timeout of [bug 3182](bug-3182-hub-wakes-no-idle-voter.md), the probes of [bug 1176](bug-1176-joiners-slow-a-shared-unicast-channel.md) and the distances of [bug 1171](bug-1171-relays-miss-an-event.md) | 151 s, 193 s | 14 |
+| Also that bug's longer queue. Kept. | 143 s, 174 s | 6 |
+| Failed, without that queue: every member beyond the voters' range routes its carry requests at once | 188 s; one seed over 300 s | 22 in 8 runs |
+
+The kept build forms within 180 s on each of seeds 1 to 24. One of its nine runs had not converged 60 s after a second of load.
+
+**Tests.** `thirty_members_form_a_group_over_six_hops_within_180_s_on_most_seeds` requires 10 of 12 seeds. `thirty_members_form_a_group_over_six_hops_within_120_s` is expected to fail.
