@@ -9,3 +9,6 @@
 - **Test.** `expense_that_another_member_has_counted_outlasts_its_event`.
 - **Cost.** Such an event holds the entry twice, and one more key and signature.
 - **Limit.** A voter's plain payment can still leave another member's provisional view in this way. Its author's phone submits it if it returns before the dissolution.
+- **Later fix.** The view now [lists such a payment](../shown-entries.md) as `awaits_author` and stays provisional, or as `dissolved`:
+  `payment_of_a_dropped_event_is_listed_until_its_author_returns_or_the_group_closes`. It still counts only once its author returns, like any payment that no other phone holds
+  in signed form. `payment_of_a_dropped_event_counts_without_its_author` is expected to fail.

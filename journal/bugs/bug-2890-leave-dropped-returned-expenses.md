@@ -12,3 +12,7 @@
 - **Tests.** `restored_author_signs_its_exchanged_expenses_again_before_it_leaves` and `restored_author_that_leaves_at_once_keeps_the_expenses_that_a_neighbor_holds`.
 - **Cost.** The first entry after a restore waits for three times 250 ms and a round trip.
 - **Limit.** A holder that is out of range then is not asked, and drops the runs once it sees that entry.
+- **Later fix.** That holder now [lists the entries](../shown-entries.md) as `displaced`: `holder_lists_the_expense_that_its_restored_author_has_displaced_until_that_id_is_repeated`.
+- **No complete fix.** Before the quorum, a holder out of range gives the store the same input as no holder. Afterwards its user has seen a final sum without the expense, and may have
+  typed it again. That retyped expense and a second, equal one are the same input too, so signing the old entry then could count it twice.
+  `restored_author_gets_its_expense_back_from_a_holder_that_returns_after_the_quorum` is expected to fail.

@@ -7,3 +7,4 @@
 - **Not chosen.** Undoing the fix of bug 2837 loses counted expenses. Ignoring every held run that a live event covers would let a leaver take an absent member's only copy away.
 - **Test.** `reading_debts_neither_delays_a_leave_nor_undoes_it`.
 - **Cost.** One more table, which 0.5.0 ignores. Readers no longer submit those runs a second time.
+- **Replaced** by the fix of [bug 3463](bug-3463-counted-expense-stayed-with-a-member-without-a-vote.md), which removed that table.

@@ -13,3 +13,7 @@
 - **Test.** `dissolution_follows_the_expenses_that_a_neighbor_outside_the_quorum_holds`.
 - **Cost.** Unless every member is a voter that was heard directly within 2 s, a dissolution or a vote for one waits five more times 250 ms and a round trip. A holder answers at up to four messages per second, outside the exchange's share of airtime.
 - **Limit.** At 20% loss all five queries miss a holder in 0.6% of cases, by calculation. A holder out of direct range, or on 0.5.0, is not reached.
+- **Later fix.** Such a holder showed the closed kitty's sum as final, without the expense and without a word. It now [lists it](../shown-entries.md) as `dissolved`, in `debts` and with its statement:
+  `holder_lists_the_expense_that_a_dissolution_has_overtaken`.
+- **No complete fix.** A holder whose answers do not arrive gives the host the same input as one that holds nothing, and so does one on 0.5.0. Waiting for every member would keep
+  a kitty with an absent one open for good. `dissolution_follows_the_expense_of_a_holder_out_of_range` is expected to fail.

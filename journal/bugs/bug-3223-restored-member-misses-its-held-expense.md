@@ -6,6 +6,7 @@
 - **Fix.** The view includes those entries, unless a part of the history that the store lacks may hold them.
 - **Test.** `restored_author_counts_its_held_expenses_during_a_stall`. `pending_payment_of_a_lost_store_is_provisional_until_it_is_ordered_or_dropped` had expected the view without
   the held payment, and now expects the sum that becomes final.
-- **Open.** The holder refuses the new entries, which continue another chain. They count only once their author meets a quorum:
-  `restored_author_passes_a_new_expense_to_the_holder_of_its_earlier_ones` is expected to fail. The store could adopt the held chain before it signs anything. That was not tried:
-  it would sign entries again before its history shows that they have no result.
+- **Second symptom.** The holder refused the new entries, which continued another chain. A dissolution or the store's own `Resume` also overtook the entries that it had got back (bugs 3301 and 3364).
+- **Second fix.** The store signs those entries again before any other, so its chain continues the held one. If it has signed first, the holders keep both chains and the store
+  completes each. See [entries that a phone has shown](../shown-entries.md).
+- **Tests.** `restored_author_passes_a_new_expense_to_the_holder_of_its_earlier_ones`, `restored_author_merges_the_chains_that_two_holders_keep` and `random_outages.rs`.

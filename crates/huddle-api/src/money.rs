@@ -301,7 +301,11 @@ impl GroupClient {
     pub async fn record_saved_statement(&self, view: &StatementView) -> Result<()> {
         let missing_count = view.missing_sale_count + view.missing_account_count;
         let saved = SavedStatement { log_length: view.log_length, missing_count };
-        send_request(self.build_request(Method::PUT, "/saved-statement").json(&saved)).await.map(drop)
+        match send_request(self.build_request(Method::PUT, "/saved-statement").json(&saved)).await {
+            // A node of release 0.5.0 has no such record, and needs none.
+            Err(error) if error.get_code() == "unknown_path" => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     /// Returns the receipt file of the entry at `position`.

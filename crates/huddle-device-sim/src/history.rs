@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_engine::{EntryKind, EntryResult, EntryView, Request, SubmissionId, SubmissionState, SubmissionView};
 use huddle_types::{PublicKey, TopUp};
 
+use crate::oracles::debts::ShownEntries;
 use crate::oracles::late_marks::PricedSale;
 use crate::oracles::requests::SentRequests;
 use crate::storage_workload::DeviceFacts;
@@ -107,6 +108,7 @@ pub struct History {
     pub top_up_balances: BTreeMap<(UserId, GroupIndex), i64>,
     pub device_facts: DeviceFacts,
     pub sent_requests: SentRequests,
+    pub shown_entries: ShownEntries,
     pub observations: BTreeMap<(DeviceId, GroupIndex), Observation>,
 }
 

@@ -1,6 +1,7 @@
 //! One group's part of who owes whom, and the rows that describe its entries without a position.
 
 mod continuation;
+mod omissions;
 mod sum;
 
 use std::collections::BTreeMap;
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use huddle_ledger::{CountedExpense, GroupDebts, VerifiedStatement};
 use huddle_types::{
     Amount, CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, EntryRecord, EntryTag, GroupId, Memo,
-    Operation, Position, PublicKey,
+    Operation, Position, PublicKey, Rejection,
 };
 
 pub(crate) use self::continuation::build_carried_entry;
@@ -26,9 +27,13 @@ pub struct DebtReport {
     pub(crate) final_length: u64,
     /// The entries after those.
     pub(crate) provisional_entries: Vec<EntryRow>,
-    /// This account's pending requests whose effect the node cannot tell yet. `debts` lacks them.
+    /// The other members' entries among those that have no position, each with its author.
+    pub(crate) foreign_records: Vec<(PublicKey, EntryRecord)>,
+    /// The links that this node has received and `debts` lacks: each group, its generation and the sender.
+    pub(crate) unapplied_links: Vec<(GroupId, u8, PublicKey)>,
+    /// The requests and entries whose effect the node cannot tell yet.
     pub(crate) undecided_requests: Vec<EntryRow>,
-    /// This account's requests that have failed or are withdrawn.
+    /// Those that have failed, are withdrawn or cannot be ordered.
     pub(crate) ended_requests: Vec<EntryRow>,
     /// The carried entry for each of this account's entries that has no position and would be applied.
     pub(crate) own_pending_entries: Vec<CarriedEntry>,
@@ -62,6 +67,8 @@ impl DebtReport {
             is_current: true,
             final_length: u64::MAX,
             provisional_entries: Vec::new(),
+            foreign_records: Vec::new(),
+            unapplied_links: Vec::new(),
             undecided_requests: Vec::new(),
             ended_requests: Vec::new(),
             own_pending_entries: Vec::new(),
@@ -82,7 +89,11 @@ impl EntryRow {
 
     /// Returns `None` for a link, and for any other entry that changes no debt.
     pub fn from_entry(author: PublicKey, entry: &EntryRecord) -> Option<Self> {
-        let (kind, (amount, reference)) = match &entry.operation {
+        Self::from_operation(author, entry.tag, &entry.operation, entry.rejection.map(Rejection::get_code))
+    }
+
+    fn from_operation(author: PublicKey, tag: EntryTag, operation: &Operation, reason: Option<&str>) -> Option<Self> {
+        let (kind, (amount, reference)) = match operation {
             Operation::Transfer(transfer) => (EntryKind::Transfer, (Some(transfer.amount), transfer.get_memo())),
             Operation::Deposit(deposit) => (EntryKind::Deposit, (Some(deposit.amount), "")),
             Operation::Expense(each) => {
@@ -94,8 +105,7 @@ impl EntryRow {
             Operation::CancelRequest(_) => (EntryKind::CancelRequest, (None, "")),
             _ => return None,
         };
-        let reason = entry.rejection.map(|rejection| rejection.get_code().to_owned());
-        Some(Self { author, tag: entry.tag, kind, amount, reference: reference.to_owned(), reason })
+        Some(Self { author, tag, kind, amount, reference: reference.to_owned(), reason: reason.map(str::to_owned) })
     }
 
     pub fn from_expense(expense: &CountedExpense) -> Self {

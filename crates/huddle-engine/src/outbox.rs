@@ -52,7 +52,7 @@ pub(crate) fn is_outdated_attempt(entry: &EntryRecord) -> bool {
 }
 
 /// A point in an account's sequence of entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct ChainHead {
     /// The nonce of the entry that follows.
     pub nonce: Nonce,

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - The runs of an account continue its chain in the ledger without a gap, by at most [`MAX_ENTRY_COUNT`] entries, unless
-//!   they come from [dropped events](counted_runs).
+//!   they come from [unordered events](shown_entries). After a restore they may form [several chains](own_runs).
+//! - An entry stays [known](known_entries) after its run is dropped, until the log has its result.
 //! - A held run has no effect until a voter's event orders it, exactly as if its author had sent it.
 //! - Only a restored store, the sender of a dissolution or a node without a quorum sends summaries unasked. A node that is ordering
 //!   does not answer the last.
@@ -10,38 +11,43 @@
 //! A holder broadcasts the end of each account's chain. A neighbor that has more sends its runs, and one that has less
 //! replies with its own summary. A holder that cannot order sends its runs unasked once the group may have a quorum.
 
-mod counted_runs;
 mod dissolution;
 mod dissolution_query;
+mod entry_tree;
 pub(crate) mod exchange;
-mod lost_entries;
+pub(crate) mod known_entries;
+mod own_runs;
 pub(crate) mod portable_runs;
 mod restore_query;
+mod shown_entries;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use huddle_ledger::{Ledger, affects_debts};
+use huddle_ledger::Ledger;
 use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
-    Account, AccountId, ChannelEstimate, Entries, Hash, Instant, Item, Nonce, Operation, Payload, PublicKey, SecretKey,
-    SignedEntries, Verifier, codec,
+    Account, AccountId, ChannelEstimate, Entries, EntryDigest, Hash, Instant, Item, Nonce, Operation, Payload,
+    PublicKey, SignedEntries, Verifier, codec,
 };
 use serde::{Deserialize, Serialize};
 
-use self::counted_runs::CountedRuns;
 use self::dissolution::DissolutionNotice;
 use self::dissolution_query::{DissolutionQuery, QUERY_MARKER};
-use self::lost_entries::LostEntries;
+use self::entry_tree::{EntryTree, decode_leaf_row, encode_leaf_row, find_start};
+use self::known_entries::KnownEntries;
 use self::restore_query::RestoreQuery;
-use crate::outbox::{ChainHead, Outbox};
+use crate::outbox::ChainHead;
 use crate::presence::STALL_TIMEOUT;
 
-/// By account id and end nonce, both big-endian.
+/// By [`encode_key`].
 const RUNS: Table<[u8; 12], (AccountId, SignedEntries)> = Table::new("engine.pending_runs");
 
 /// The most entries of one account beyond its final nonce.
 const MAX_ENTRY_COUNT: Nonce = 64;
+/// The most runs of one account that this node accepts from its neighbors: four whole chains of one entry per run.
+const MAX_RUN_COUNT: usize = 4 * MAX_ENTRY_COUNT as usize;
 /// A run or a message grows to this size, which keeps it to one datagram on most links.
 const MAX_BATCH_BYTES: usize = 1000;
 /// A phone that wakes finds out about the missing quorum after this long, and so waits no longer for a summary.
@@ -56,13 +62,14 @@ const AIRTIME_DIVISOR: u32 = 10;
 /// events that it must exchange when the partition heals.
 const MAX_SMALL_NEIGHBOR_COUNT: u32 = 8;
 
-/// A run's account and end nonce.
-type RunKey = (AccountId, Nonce);
+/// A run's account, and the head after its last entry.
+type RunKey = (AccountId, ChainHead);
 
 /// What the holders of pending entries tell each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PendingMessage {
-    /// For each member's account, the nonce after its last entry that the sender knows, final or not.
+    /// For each member's account, the nonce after its last entry that the sender knows, final or not. Further rows name the
+    /// end of each chain that is not final.
     Summary(Vec<(AccountId, Nonce)>),
     /// Runs that a summary lacked.
     Runs(Vec<SignedEntries>),
@@ -82,19 +89,20 @@ pub(crate) enum QuorumState {
 /// Call [`Self::prune_runs`] before the other methods whenever the ledger may have changed.
 #[derive(Default)]
 pub(crate) struct PendingPool {
-    /// By account and end nonce.
-    runs: BTreeMap<(AccountId, Nonce), SignedEntries>,
+    runs: BTreeMap<RunKey, SignedEntries>,
     /// The keys of `runs` whose stored value is out of date.
-    changed: BTreeSet<(AccountId, Nonce)>,
+    changed: BTreeSet<RunKey>,
     pruned_length: u64,
     /// The runs that a neighbor lacks.
-    requested: BTreeSet<(AccountId, Nonce)>,
+    requested: BTreeSet<RunKey>,
     /// Whether one of them is for a [restored store](restore_query), whose summary names only its own account.
     is_queried: bool,
     /// Whether one of them is for the [sender of a dissolution](dissolution_query), which waits only briefly.
     is_dissolution_queried: bool,
     /// Whether a neighbor holds a run that this node lacks.
     is_behind: bool,
+    /// The ends of the own account's chains in the last summary.
+    own_neighbor_leaves: Vec<ChainHead>,
     reply_at: Option<Instant>,
     summary_at: Instant,
     has_neighbor: bool,
@@ -104,16 +112,30 @@ pub(crate) struct PendingPool {
     submission: Option<(Instant, BTreeMap<RunKey, Instant>)>,
     /// When this node, which cannot order items, next sends its runs to the voters.
     offer_at: Option<Instant>,
-    counted_runs: CountedRuns,
-    pub lost_entries: LostEntries,
+    pub known_entries: KnownEntries,
     pub dissolution: DissolutionNotice,
     dissolution_query: DissolutionQuery,
     pub restore_query: RestoreQuery,
 }
 
-fn encode_key((account, end): (AccountId, Nonce)) -> [u8; 12] {
-    let bytes = (u128::from(account.0) << 64 | u128::from(end)).to_be_bytes();
-    std::array::from_fn(|index| bytes[index + 4])
+/// Returns the account id, the digest and the low half of the nonce, big-endian. Release 0.5.0 has zeros for the digest.
+fn encode_key((account, end): RunKey) -> [u8; 12] {
+    let parts = [account.0.to_be_bytes(), end.digest.0, (end.nonce as u32).to_be_bytes()];
+    std::array::from_fn(|index| parts[index / 4][index % 4])
+}
+
+fn compute_key(account: AccountId, run: &Entries) -> RunKey {
+    let start = find_start(run).unwrap_or(ChainHead { nonce: run.first_nonce, digest: EntryDigest::INITIAL });
+    (account, extend_head(start, run))
+}
+
+fn get_key_range(account: AccountId) -> RangeInclusive<RunKey> {
+    let build_key = |nonce, byte| (account, ChainHead { nonce, digest: EntryDigest([byte; 4]) });
+    build_key(0, 0)..=build_key(Nonce::MAX, u8::MAX)
+}
+
+fn can_execute_at(head: ChainHead, run: &Entries) -> bool {
+    run.get_nonces().contains(&head.nonce) && run.iter_executable(head.nonce, head.digest).next().is_some()
 }
 
 /// A draw would hold ticket value, and a purchase has a deadline.
@@ -156,13 +178,12 @@ fn is_member(ledger: &Ledger, account: &Account) -> bool {
 impl PendingPool {
     pub fn load(store: &Store) -> StoreResult<Self> {
         let rows = store.read_rows(&RUNS, .., Direction::Ascending, usize::MAX)?.into_iter();
-        let runs = rows.map(|(_, (account, run))| ((account, run.entries.get_nonces().end), run));
-        let (lost_entries, counted_runs) = (LostEntries::load(store)?, CountedRuns::load(store)?);
-        Ok(Self { runs: runs.collect(), lost_entries, counted_runs, ..Self::default() })
+        let runs = rows.map(|(_, (account, run))| (compute_key(account, &run.entries), run));
+        Ok(Self { runs: runs.collect(), known_entries: KnownEntries::load(store)?, ..Self::default() })
     }
 
     pub fn is_idle(&self) -> bool {
-        self.runs.is_empty() && self.changed.is_empty() && self.reply_at.is_none() && self.counted_runs.is_idle()
+        self.runs.is_empty() && self.changed.is_empty() && self.reply_at.is_none()
     }
 
     /// Iterates over the runs, by account and nonce.
@@ -202,84 +223,144 @@ impl PendingPool {
         Some(message)
     }
 
-    /// Returns the head of `account` after its runs.
-    fn compute_head(&self, account: &Account) -> ChainHead {
-        let runs = self.runs.range((account.id, 0)..=(account.id, Nonce::MAX));
-        runs.fold(ChainHead::from_account(Some(account)), |head, (_, run)| extend_head(head, &run.entries))
+    /// Iterates over the heads of `account` in the ledger and after each of its runs, by nonce.
+    fn iter_heads(&self, account: &Account) -> impl DoubleEndedIterator<Item = ChainHead> {
+        let ends = self.runs.range(get_key_range(account.id)).map(|(&(_, end), _)| end);
+        [ChainHead::from_account(Some(account))].into_iter().chain(ends)
     }
 
-    /// Brings the runs up to date with `ledger`.
-    pub fn prune_runs(&mut self, ledger: &Ledger) {
-        self.drop_obsolete_runs(ledger);
-        self.recover_dropped_runs(ledger);
+    /// Returns the nonce after the longest chain of `account`.
+    fn get_end_nonce(&self, account: &Account) -> Nonce {
+        self.iter_heads(account).next_back().map_or(account.next_nonce, |head| head.nonce)
+    }
+
+    fn build_tree(&self, account: &Account) -> EntryTree<'_> {
+        EntryTree::new(account, self.runs.range(get_key_range(account.id)).map(|(_, run)| &run.entries))
     }
 
     /// Drops the runs whose nonces are consumed, or that no longer continue their account's chain.
-    fn drop_obsolete_runs(&mut self, ledger: &Ledger) {
+    pub fn prune_runs(&mut self, ledger: &Ledger) {
         if self.runs.is_empty() {
             self.dissolution.expire_notice(ledger);
         }
         if std::mem::replace(&mut self.pruned_length, ledger.log().length()) == ledger.log().length() {
             return;
         }
-        let mut heads: BTreeMap<AccountId, ChainHead> = BTreeMap::new();
-        let dropped = self.runs.extract_if(.., |&(id, _), run| {
+        let mut heads: BTreeMap<AccountId, Vec<ChainHead>> = BTreeMap::new();
+        let dropped = self.runs.extract_if(.., |&(id, end), run| {
             // A decline may follow its sender's `Leave`.
             let Some(account) =
                 ledger.get_account(id).filter(|account| !account.is_expelled() && !ledger.is_dissolved())
             else {
                 return true;
             };
-            let head = heads.entry(id).or_insert(ChainHead::from_account(Some(account)));
-            std::mem::replace(head, extend_head(*head, &run.entries)) == *head
+            let heads = heads.entry(id).or_insert_with(|| vec![ChainHead::from_account(Some(account))]);
+            let is_executable = heads.iter().rev().any(|&head| can_execute_at(head, &run.entries));
+            heads.extend(is_executable.then_some(end));
+            !is_executable
         });
         self.changed.extend(dropped.map(|(key, _)| key));
     }
 
-    /// Adds `run` if it extends its account's chain by at most `max_entry_count` entries and `is_authentic`. Returns whether it did.
+    /// Returns the head of `account` that `run` continues, if it has a new entry and ends at most `max_entry_count` entries
+    /// beyond the final nonce.
+    fn find_parent(&self, account: &Account, run: &Entries, max_entry_count: Nonce) -> Option<ChainHead> {
+        let key @ (_, end) = find_start(run).map(|_| compute_key(account.id, run))?;
+        let is_valid = !self.runs.contains_key(&key)
+            && end.nonce <= account.next_nonce + max_entry_count
+            && run.operations.iter().all(can_share);
+        let parent = self.iter_heads(account).rfind(|&head| is_valid && can_execute_at(head, run))?;
+        let is_longest = end.nonce > self.get_end_nonce(account);
+        (is_longest || !self.build_tree(account).contains_head(end)).then_some(parent)
+    }
+
+    /// Adds `run` if it has a [parent](Self::find_parent) and `is_authentic`. Returns that parent then.
     fn insert_run(
         &mut self,
         ledger: &Ledger,
         run: SignedEntries,
         max_entry_count: Nonce,
         is_authentic: impl Fn(&SignedEntries) -> bool,
-    ) -> bool {
-        let Some(account) = ledger.find_account(&run.key).filter(|account| is_member(ledger, account)) else {
-            return false;
-        };
-        let (head, key) = (self.compute_head(account), (account.id, run.entries.get_nonces().end));
-        let is_valid = extend_head(head, &run.entries) != head
-            && key.1 <= account.next_nonce + max_entry_count
-            && run.entries.operations.iter().all(can_share)
-            && Payload { items: vec![Item::Carried(Box::new(run.clone()))] }.is_within_limits()
-            && is_authentic(&run);
-        if is_valid {
-            self.runs.insert(key, run);
-            self.changed.insert(key);
-        }
-        is_valid
-    }
-
-    /// Signs the entries in `outbox`, which must be durable, up to the last that affects debts.
-    pub fn add_own_entries(&mut self, ledger: &Ledger, outbox: &Outbox, account: &Account, key: &SecretKey) {
-        let operations = outbox.iter_operations(account.next_nonce).take(MAX_ENTRY_COUNT as usize);
-        let operations = Vec::from_iter(operations.take_while(|operation| can_share(operation)));
-        let Some(last_index) = operations.iter().rposition(|operation| affects_debts(operation)) else { return };
-        let end = account.next_nonce + last_index as Nonce + 1;
-        while let first_nonce = self.compute_head(account).nonce
-            && first_nonce < end
-            && let Some(mut entries) = outbox.build_entries(Some(account), first_nonce, MAX_BATCH_BYTES)
-        {
-            truncate_run(&mut entries, end);
-            if !self.insert_run(ledger, SignedEntries::sign(ledger.group(), entries, key), MAX_ENTRY_COUNT, |_| true) {
-                return;
-            }
-        }
+    ) -> Option<ChainHead> {
+        let account = ledger.find_account(&run.key).filter(|account| is_member(ledger, account))?;
+        let parent = self.find_parent(account, &run.entries, max_entry_count).filter(|_| {
+            Payload { items: vec![Item::Carried(Box::new(run.clone()))] }.is_within_limits() && is_authentic(&run)
+        })?;
+        let key = compute_key(account.id, &run.entries);
+        self.runs.insert(key, run);
+        self.changed.insert(key);
+        Some(parent)
     }
 
     /// Records that a frame of this group has arrived.
     pub fn record_neighbor(&mut self) {
         self.has_neighbor = true;
+    }
+
+    fn handle_run(&mut self, ledger: &Ledger, verifier: &dyn Verifier, own_key: &PublicKey, run: SignedEntries) {
+        let Some(account) = ledger.find_account(&run.key) else { return };
+        self.requested.remove(&compute_key(account.id, &run.entries));
+        let is_own = run.key == *own_key;
+        if is_own && run.entries.first_nonce > self.get_end_nonce(account) && run.verify(ledger.group(), verifier) {
+            self.restore_query.record_early_answer();
+        }
+        if self.iter_heads(account).count() <= MAX_RUN_COUNT
+            && let Some(head) =
+                self.insert_run(ledger, run.clone(), MAX_ENTRY_COUNT, |run| run.verify(ledger.group(), verifier))
+        {
+            self.known_entries.add_run(ledger, account, head, &run.entries);
+            self.dissolution_query.record_answer();
+            if is_own {
+                self.restore_query.record_answer();
+            }
+        }
+    }
+
+    /// Lists the runs of `account` that a neighbor lacks whose longest chain ends at the nonce `end`. `leaves` are the ends of
+    /// all its chains, unless it holds none or does not name them.
+    fn list_lacking_runs(&self, account: &Account, end: Nonce, leaves: &[ChainHead]) -> Vec<RunKey> {
+        let keys = self.runs.range(get_key_range(account.id)).map(|(&key, _)| key);
+        // A longer chain may continue any of these. Its holder can tell, and answers this node's summary.
+        if leaves.is_empty() || end > self.get_end_nonce(account) {
+            return keys.filter(|(_, head)| head.nonce > end).collect();
+        }
+        let tree = self.build_tree(account);
+        let held_heads =
+            BTreeSet::from_iter(leaves.iter().flat_map(|&leaf| tree.iter_path(leaf)).map(|(head, ..)| head));
+        keys.filter(|(_, head)| !held_heads.contains(head)).collect()
+    }
+
+    fn handle_summary(&mut self, now: Instant, ledger: &Ledger, own_key: &PublicKey, rows: &[(AccountId, Nonce)]) {
+        self.is_dissolution_queried |= rows.contains(&QUERY_MARKER);
+        self.is_queried |= rows.len() == 1;
+        let (ends, mut is_equal) = (BTreeMap::from_iter(rows.iter().copied()), true);
+        let all_leaves = Vec::from_iter(rows.iter().filter_map(decode_leaf_row));
+        for account in iter_members(ledger) {
+            let Some(&end) = ends.get(&account.id) else { continue };
+            let leaves = all_leaves.iter().filter(|(id, _)| *id == account.id).map(|&(_, leaf)| leaf);
+            let leaves = Vec::from_iter(leaves.take(MAX_RUN_COUNT));
+            let (lacking, own_end) = (self.list_lacking_runs(account, end, &leaves), self.get_end_nonce(account));
+            is_equal &= end == own_end && lacking.is_empty();
+            self.is_behind |= end > own_end;
+            // A neighbor below the final nonce must catch up before a run continues its chain. A restored store
+            // learns from the run that it must wait for that.
+            if end >= account.next_nonce || rows.len() == 1 {
+                self.requested.extend(lacking);
+            }
+            if !leaves.is_empty() {
+                let tree = self.build_tree(account);
+                is_equal &= leaves.iter().all(|&leaf| tree.contains_head(leaf));
+            }
+            if account.key == *own_key {
+                self.own_neighbor_leaves = leaves;
+            }
+        }
+        if is_equal {
+            self.summary_at = now + SUMMARY_INTERVAL;
+        } else {
+            let jitter = Hash::compute("huddle/pending-jitter", &(own_key, now)).0[0];
+            self.reply_at.get_or_insert(now + MAX_REPLY_DELAY * jitter.into() / 256);
+        }
     }
 
     pub fn handle_message(
@@ -292,50 +373,9 @@ impl PendingPool {
     ) {
         match message {
             PendingMessage::Runs(runs) => {
-                for run in runs {
-                    if let Some(account) = ledger.find_account_id(&run.key) {
-                        self.requested.remove(&(account, run.entries.get_nonces().end));
-                    }
-                    let own_account = ledger.find_account(own_key).filter(|_| run.key == *own_key);
-                    let own_run = own_account.map(|account| (self.compute_head(account), run.entries.clone()));
-                    if own_run.as_ref().is_some_and(|(head, entries)| entries.first_nonce > head.nonce)
-                        && run.verify(ledger.group(), verifier)
-                    {
-                        self.restore_query.record_early_answer();
-                    }
-                    if !self.insert_run(ledger, run, MAX_ENTRY_COUNT, |run| run.verify(ledger.group(), verifier)) {
-                        continue;
-                    }
-                    self.dissolution_query.record_answer();
-                    if let Some((head, entries)) = own_run {
-                        self.lost_entries.add_run(head, &entries);
-                        self.restore_query.record_answer();
-                    }
-                }
+                runs.into_iter().for_each(|run| self.handle_run(ledger, verifier, own_key, run))
             }
-            PendingMessage::Summary(ends) => {
-                self.is_dissolution_queried |= ends.contains(&QUERY_MARKER);
-                let (ends, mut is_equal) = (BTreeMap::from_iter(ends), true);
-                for account in iter_members(ledger) {
-                    let Some(&end) = ends.get(&account.id) else { continue };
-                    let own_end = self.compute_head(account).nonce;
-                    is_equal &= end == own_end;
-                    self.is_behind |= end > own_end;
-                    // A neighbor below the final nonce must catch up before a run continues its chain. A restored store
-                    // learns from the run that it must wait for that.
-                    if end < own_end && (end >= account.next_nonce || ends.len() == 1) {
-                        let lacking = self.runs.range((account.id, end + 1)..=(account.id, own_end));
-                        self.requested.extend(lacking.map(|(key, _)| key));
-                    }
-                }
-                self.is_queried |= ends.len() == 1;
-                if is_equal {
-                    self.summary_at = now + SUMMARY_INTERVAL;
-                } else {
-                    let jitter = Hash::compute("huddle/pending-jitter", &(own_key, now)).0[0];
-                    self.reply_at.get_or_insert(now + MAX_REPLY_DELAY * jitter.into() / 256);
-                }
-            }
+            PendingMessage::Summary(rows) => self.handle_summary(now, ledger, own_key, &rows),
         }
     }
 
@@ -366,12 +406,23 @@ impl PendingPool {
         self.reply_at.take_if(|_| self.requested.is_empty() && !self.is_behind);
         let message = if is_summary_due {
             (self.summary_at, self.has_neighbor) = (now + SUMMARY_INTERVAL, false);
-            PendingMessage::Summary(iter_members(ledger).map(|each| (each.id, self.compute_head(each).nonce)).collect())
+            PendingMessage::Summary(self.list_summary_rows(iter_members(ledger)))
         } else {
             PendingMessage::Runs(Some(runs).filter(|runs| !runs.is_empty())?)
         };
         self.last_sent = (now, codec::get_encoded_size(&message) as u32);
         Some(message)
+    }
+
+    fn list_summary_rows<'a>(&self, accounts: impl Iterator<Item = &'a Account>) -> Vec<(AccountId, Nonce)> {
+        let mut rows = Vec::new();
+        for account in accounts {
+            rows.push((account.id, self.get_end_nonce(account)));
+            rows.extend(
+                self.build_tree(account).list_leaves().into_iter().map(|leaf| encode_leaf_row(account.id, leaf)),
+            );
+        }
+        rows
     }
 
     fn get_summary_time(&self, quorum: QuorumState) -> Option<Instant> {
@@ -403,7 +454,7 @@ impl PendingPool {
         let (mut items, mut next_time) = (Vec::new(), None);
         for (&key, run) in &self.runs {
             let start = submitted.get(&key).map_or(*since, |&time| time + RESUBMISSION_DELAY);
-            match get_delay(key.0, key.1).map(|delay| start + delay) {
+            match get_delay(key.0, key.1.nonce).map(|delay| start + delay) {
                 Some(time) if time <= now => {
                     submitted.insert(key, now);
                     items.push(Item::Carried(Box::new(run.clone())));
@@ -416,21 +467,22 @@ impl PendingPool {
 
     /// Writes the changes since the last call to `store`, without committing. Returns whether there were any.
     pub fn save_changes(&mut self, store: &mut Store) -> bool {
-        for &key in &self.changed {
+        for &key @ (account, end) in &self.changed {
             match self.runs.get(&key) {
-                Some(run) => store.put_row(&RUNS, &encode_key(key), &(key.0, run.clone())),
-                None => store.delete_row(&RUNS, &encode_key(key)),
+                Some(run) => store.put_row(&RUNS, &encode_key(key), &(account, run.clone())),
+                None => {
+                    let former_key = (account, ChainHead { digest: EntryDigest([0; 4]), ..end });
+                    [key, former_key].into_iter().for_each(|key| store.delete_row(&RUNS, &encode_key(key)));
+                }
             }
         }
-        self.lost_entries.save_changes(store)
-            | self.counted_runs.save_changes(store)
-            | !std::mem::take(&mut self.changed).is_empty()
+        self.known_entries.save_changes(store) | !std::mem::take(&mut self.changed).is_empty()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use huddle_types::GroupId;
+    use huddle_types::{GroupId, SecretKey};
 
     use super::*;
 
@@ -439,7 +491,8 @@ mod tests {
     fn run_that_is_in_no_live_event_is_submitted_again() {
         let entries = Entries::new(0, 0, vec![Operation::CancelRequest(1)]);
         let run = SignedEntries::sign(&GroupId([0; 32]), entries, &SecretKey::from_seed([1; 32]));
-        let mut pool = PendingPool { runs: [((AccountId(1), 1), run)].into(), ..PendingPool::default() };
+        let mut pool =
+            PendingPool { runs: [(compute_key(AccountId(1), &run.entries), run)].into(), ..PendingPool::default() };
         let mut count_items = |time_ms, is_in_event: bool| {
             let get_delay = move |_, _| (!is_in_event).then_some(Duration::ZERO);
             pool.poll_items(Instant::default() + Duration::from_millis(time_ms), Some(get_delay)).0.len()

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use huddle_types::{
-    AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryOrigin, EntryTag, Expense, GuestShare,
+    AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryOrigin, EntryTag, Expense, GroupId, GuestShare,
     MAX_VOTERS, Memo, Name, Party, PaymentRequest, Position, Rejection, Share, Split, fold_name,
 };
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,12 @@ impl Ledger {
     /// Returns whether the entry at `position` is an expense that is not withdrawn and has a share that was not paid.
     pub fn is_open_expense(&self, position: Position) -> bool {
         self.state.v5_extension.expense_book.expenses.contains_key(&position)
+    }
+
+    /// Returns whether a [link](CarriedEntry::new_link) to `group` is applied.
+    pub fn has_link(&self, group: &GroupId) -> bool {
+        let mut entries = self.state.v5_extension.expense_book.carried_entries.values();
+        entries.any(|(_, entry)| entry.as_link().is_some_and(|(linked, _)| linked == *group))
     }
 
     /// Returns whether any expense is open.

@@ -292,10 +292,15 @@ pub fn describe_debts(currency: &Currency, view: &DebtsView) -> String {
     });
     let format_entry = |entry: &ProvisionalEntryView| {
         let kind = if entry.kind == EntryKind::Request { "expense".to_owned() } else { format_code(&entry.kind) };
-        let state = entry
-            .expected_rejection
-            .as_ref()
-            .map_or("counts".to_owned(), |code| format!("omitted: {}", format_code(code)));
+        let state = match entry.expected_rejection.as_deref() {
+            None => "counts".to_owned(),
+            Some("log_unavailable") => {
+                "counts if the group applied it; this node lacks that part of the log".to_owned()
+            }
+            Some("awaits_author") => "omitted until its author returns".to_owned(),
+            Some("displaced") => "omitted: a restored or second device of its author has displaced it".to_owned(),
+            Some(code) => format!("omitted: {}", format_code(&code)),
+        };
         let amount = entry.amount.map(|amount| currency.format_money(amount)).unwrap_or_default();
         [format_name(&entry.author), kind, amount, state, entry.reference.clone()]
     };
@@ -308,11 +313,7 @@ pub fn describe_debts(currency: &Currency, view: &DebtsView) -> String {
         format_section("Shares of expenses:", ["EXPENSE", "DEBTOR", "TO", "AMOUNT", "STATE", "MEMO"], shares),
         format_section("Entered again:", ["BY", "AMOUNT", "STATE", "MEMO"], carried),
         format_section("Not final:", entry_header, view.provisional_entries.iter().map(format_entry)),
-        format_section(
-            "Your entries that are not included:",
-            entry_header,
-            view.omitted_entries.iter().map(format_entry),
-        ),
+        format_section("Entries that are not included:", entry_header, view.omitted_entries.iter().map(format_entry)),
         format_section("Unpaid requests and splits, not included:", ["DEBTOR", "TO", "AMOUNT", "MEMO"], requests),
     ];
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")

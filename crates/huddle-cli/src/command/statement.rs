@@ -97,7 +97,10 @@ fn describe_statement(group: &GroupContext, view: &StatementView, kitty_debts: O
     for line in view.balances.iter().filter(|line| line.cash_held > 0) {
         lines.push(format!("{} holds {} in cash.", format_label(&line.account), format_money(line.cash_held)));
     }
-    let debts = view.debts.as_ref().filter(|debts| !debts.expenses.is_empty() || has_other_groups(debts));
+    let debts = view
+        .debts
+        .as_ref()
+        .filter(|debts| !debts.expenses.is_empty() || !debts.omitted_entries.is_empty() || has_other_groups(debts));
     if !view.payments.is_empty() && debts.is_none() {
         let rows = view.payments.iter().map(|payment| {
             [format_label(&payment.payer), format_label(&payment.payee), group.currency.format_money(payment.amount)]

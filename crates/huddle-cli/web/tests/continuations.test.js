@@ -158,7 +158,7 @@ test("the dissolve form names a sleeping member, whose dropped expense stays lis
   const cleoPage = await cleo.openWallet();
   await waitForText(cleoPage, "The group closed without 1 record of yours");
   await selectTab(cleoPage, "Debts");
-  await waitForItem(cleoPage, "Your entries that are not included", "Firewood", "40.00 EUR", "closed first");
+  await waitForItem(cleoPage, "Entries that are not included", "Firewood", "40.00 EUR", "closed first");
 });
 
 test("the credit limit is described as a limit on payments only", async (context) => {

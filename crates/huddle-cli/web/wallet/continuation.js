@@ -64,7 +64,8 @@ export function createContinuationNotices(group) {
   const [unjoined, unenteredCount] = [findUnjoinedSuccessor(group), group.debts?.unentered_count ?? 0];
   const inviter = unjoined?.named_by ? formatParty(group, unjoined.named_by) : "one of its members";
   const enterAgain = () => fetchJson("POST", `/v1/groups/${predecessor?.group_id}/continue`);
-  const droppedCount = group.debts?.omitted_entries.filter((each) => each.expected_rejection === "dissolved").length;
+  const dropped = group.debts?.omitted_entries.filter((each) => each.expected_rejection === "dissolved") ?? [];
+  const areOwn = dropped.every(({ author }) => author.key === group.status.key);
   return [
     successor &&
       createNotice({
@@ -94,11 +95,11 @@ export function createContinuationNotices(group) {
         text: "Do not type them in again. This button records them in the new group, and each counts once.",
         action: createButton("Enter again", () => runAction("Enter again", enterAgain), "primary"),
       }),
-    Boolean(droppedCount) &&
+    dropped.length > 0 &&
       createNotice({
         tone: "pending",
         icon: "warning",
-        title: `The group closed without ${formatCount(droppedCount ?? 0, "record")} of yours`,
+        title: `The group closed without ${formatCount(dropped.length, "record")}${areOwn ? " of yours" : ""}`,
         text: "The Debts tab lists what is not included. Settle that with the others directly.",
       }),
   ];

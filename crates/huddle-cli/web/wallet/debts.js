@@ -78,10 +78,7 @@ export function createDebtSections(group) {
       "Entries that are not final",
       debts.provisional_entries.map((entry, index) => createProvisionalRow(group, entry, index)),
     ),
-    ...createSection(
-      "Your entries that are not included",
-      debts.omitted_entries.map((entry, index) => createProvisionalRow(group, entry, index, false)),
-    ),
+    ...createOmissionSection(group, debts),
     ...createSection(
       "Unpaid requests and splits, not included",
       debts.unpaid_requests.map((request) => createExpenseRow(group, request, false)),
@@ -103,6 +100,16 @@ export function createDebtSections(group) {
 
 /**
  * @param {Group} group
+ * @param {Debts | null | undefined} debts
+ * @returns {ReturnType<typeof createSection>}
+ */
+export function createOmissionSection(group, debts) {
+  const rows = debts?.omitted_entries.map((entry, index) => createProvisionalRow(group, entry, index, false));
+  return createSection("Entries that are not included", rows ?? []);
+}
+
+/**
+ * @param {Group} group
  * @param {Debts} debts
  * @returns {string} What the amounts cover.
  */
@@ -113,6 +120,7 @@ export function describeScope(group, debts) {
   );
   const sentences = [
     entries.length > 0 && `This includes ${formatCount(entries.length, "record")} that the group has not confirmed.`,
+    debts.is_provisional && debts.omitted_entries.length > 0 && "The records listed below are not included.",
     groups.length > 1 && `It sums ${names.join(" and ")}.`,
     lacksEarlierGroup && "This device lacks an earlier group, so its debts are not included.",
     ...debts.missing_groups.map(({ group_id: groupId, named_by: member }) => {
@@ -282,10 +290,14 @@ function checkShareFunds(group, amount) {
  */
 function createProvisionalRow(group, entry, key, hasBadge = true) {
   const { author, kind, amount, reference, expected_rejection: rejection } = entry;
+  const explanation =
+    rejection === "log_unavailable"
+      ? "Counts if the group confirmed it. This device has yet to fetch that record."
+      : rejection && `Not counted. ${describeReason(rejection)}`;
   return createRow({
     key,
     title: `${ENTRY_NOUNS[kind]} by ${formatParty(group, author)}`,
-    details: [quoteMemo(reference), rejection && `Not counted. ${describeReason(rejection)}`],
+    details: [quoteMemo(reference), explanation],
     aside: [typeof amount === "number" && group.formatMoney(amount), hasBadge && createBadge(PROVISIONAL_BADGE)],
   });
 }

@@ -4,7 +4,14 @@ import { createButton, createElement } from "../common/dom.js";
 import { formatCount, formatError, formatList, quoteMemo } from "../common/format.js";
 import { fetchJson, sendRequest, waitForDelay } from "../common/http.js";
 import { createNotice, createRow, createSection, saveFile } from "./components.js";
-import { createExpenseRow, createPaymentRows, describeScope, formatParty, hasSeveralGroups } from "./debts.js";
+import {
+  createExpenseRow,
+  createOmissionSection,
+  createPaymentRows,
+  describeScope,
+  formatParty,
+  hasSeveralGroups,
+} from "./debts.js";
 import { createAlert, createField, loadDialog, openForm, runAction } from "./dialog.js";
 import { getOriginId, Group, isOpenPhase } from "./group.js";
 import { isAway, openSubmissionForm } from "./payments.js";
@@ -125,6 +132,7 @@ export function openStatementDialog(group) {
         createElement("p", {}, "Your pending payments and expenses are not included. The Debts tab shows them."),
       ...createSection("Who pays whom", createStatementPaymentRows(group, statement)),
       ...createSection("Expenses", statement.debts?.expenses.map((each) => createExpenseRow(group, each, false)) ?? []),
+      ...createOmissionSection(group, statement.debts),
       ...createSection("Unpaid requests, not counted above", createUnpaidRows(group, statement)),
       ...createSection("Balances", createBalanceRows(group, statement)),
       missingCount > 0 &&
@@ -167,6 +175,7 @@ function createKittyStatement(group, debts) {
       "Expenses",
       debts.expenses.map((each) => createExpenseRow(group, each, false)),
     ),
+    ...createOmissionSection(group, debts),
     createButton("Save who pays whom", () => saveFile("who-pays-whom.txt", summary), "primary"),
     createElement("p", {}, "The statements of all groups together prove this list: “huddle debts FILE...” sums them."),
     ...statementButtons,

@@ -36,6 +36,8 @@ const REASON_TEXTS = {
     "The ticket is from release 0.1, and may be a backup’s. If it is not, run “huddle confirm-upgrade” to spend it.",
   ambiguous_id: "Your other phone may have paid this. Check there before you pay again.",
   store_restored: "This phone's records were restored, so it did not send this again.",
+  displaced: "Its author’s phone was restored without it. They must enter it again.",
+  awaits_author: "It counts once its author is back in range.",
   ambiguous_account: "Another member has this name, or one like it. Nothing was paid. Choose the member again.",
   ambiguous_participants: "A member joined or left around that time. No share counts. Split it again.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",

@@ -2,6 +2,7 @@
 //! spendable. It is marked as provisional unless it follows from the final entries, and equals those after healing.
 
 mod completeness;
+mod shown_entries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +13,8 @@ use huddle_engine::{
 use huddle_types::{EntryOrigin, EntryTag, PublicKey};
 
 use self::completeness::{find_missing_group, find_unlisted_request, list_joined_groups, list_neighboring_groups};
+pub use self::shown_entries::ShownEntries;
+use self::shown_entries::find_vanished_entry;
 use super::convergence::{GroupState, get_group_state};
 use crate::history::{History, Submission};
 use crate::world::{DeviceId, GroupIndex, World};
@@ -115,6 +118,7 @@ fn find_problem(
     let joined_groups = list_joined_groups(world, device, group);
     if let Some(problem) = find_missing_group(world, view, &joined_groups)
         .or_else(|| find_unlisted_request(world, device, (group, status), view))
+        .or_else(|| find_vanished_entry(world, device, (group, status), view))
     {
         return Some(problem);
     }

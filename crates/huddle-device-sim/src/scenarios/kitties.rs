@@ -1,7 +1,9 @@
 //! Who owes whom, for members that hold only a part of a kitty's entries.
 
 mod continuations;
+mod known_entries;
 mod pending_entries;
+mod random_outages;
 
 use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
 use huddle_node::Group;
@@ -137,7 +139,8 @@ fn pending_payment_of_a_lost_store_is_provisional_until_it_is_ordered_or_dropped
         world.restore_backup(ANN);
         world.submit_request(ANN, KITTY, "restored", build_payment(20));
         world.advance_time(TIMEOUT);
-        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(expected_net, true), (100, true)]);
+        let held_net = expected_net.max(100);
+        assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(expected_net, true), (held_net, true)]);
         world.set_partition(&[first_to_return], None);
         world.advance_time(TIMEOUT);
         let (_, is_provisional) = world.read_net(if first_to_return == ANN { BEN } else { ANN }, BEN);

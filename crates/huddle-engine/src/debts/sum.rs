@@ -123,8 +123,8 @@ impl ViewBuilder<'_> {
     /// Lists the groups that a link or a copy names and that have no report. The first group is not among them.
     fn list_missing_groups(&self) -> Vec<MissingGroupView> {
         let mut groups = BTreeMap::new();
-        for DebtReport { debts, .. } in self.reports {
-            for (group, generation, sender) in debts.iter_links() {
+        for DebtReport { debts, unapplied_links, .. } in self.reports {
+            for (group, generation, sender) in debts.iter_links().chain(unapplied_links.iter().copied()) {
                 groups.entry(group).or_insert((Some(generation), sender));
             }
         }
@@ -243,6 +243,18 @@ impl DebtsView {
             omitted_entries: builder.list_omitted_entries(),
             unpaid_requests: unpaid_requests.collect(),
             unentered_count: builder.count_unentered_entries().unwrap_or(0) as u64,
+        }
+    }
+
+    /// Adds the omitted entries of this view's groups, and the groups that a member has named, from the device's view `source`.
+    pub fn add_omissions(&mut self, source: Self) {
+        let is_summed = |group_id| self.groups.iter().any(|group| group.group_id == group_id);
+        self.omitted_entries.extend(source.omitted_entries.into_iter().filter(|entry| is_summed(entry.group_id)));
+        for group in source.missing_groups.into_iter().filter(|group| group.named_by.is_some()) {
+            if self.missing_groups.iter().all(|known| known.group_id != group.group_id) {
+                self.is_provisional = true;
+                self.missing_groups.push(group);
+            }
         }
     }
 

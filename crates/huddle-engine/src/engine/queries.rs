@@ -129,7 +129,7 @@ impl Engine {
     pub fn get_balance(&self) -> Balance {
         let is_refreshing =
             self.membership.get_phase() == Phase::Left && self.is_radio_on() && !self.may_have_lost_vote();
-        self.reader().get_balance(self.is_cancelled_join(), is_refreshing)
+        self.add_lost_debits(self.reader().get_balance(self.is_cancelled_join(), is_refreshing))
     }
 
     /// Like [`Self::list_members`], but includes the archived accounts. It starts to fetch those that this node lacks.

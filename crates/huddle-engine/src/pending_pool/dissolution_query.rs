@@ -63,8 +63,8 @@ impl PendingPool {
             query.unanswered_count += 1;
             query.next_time = context.now + MAX_REPLY_DELAY + round_trip;
             self.prune_runs(context.ledger);
-            let ends = iter_members(context.ledger).map(|each| (each.id, self.compute_head(each).nonce));
-            let summary = PendingMessage::Summary(ends.chain([QUERY_MARKER]).collect());
+            let rows = self.list_summary_rows(iter_members(context.ledger).filter(|account| !is_present(account)));
+            let summary = PendingMessage::Summary([rows, vec![QUERY_MARKER]].concat());
             context.send_message(Recipient::Neighbors, Message::Pending(summary));
         }
         context.set_deadline(Some(self.dissolution_query.next_time));

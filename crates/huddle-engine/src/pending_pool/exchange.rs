@@ -6,8 +6,10 @@ use std::time::Duration;
 use huddle_consensus::Consensus;
 use huddle_ledger::affects_debts;
 use huddle_link::{Link, Recipient};
+use huddle_store::Result as StoreResult;
 use huddle_types::{AccountId, Medium, Nonce};
 
+use super::own_runs::may_have_competing_chain;
 use super::{PendingPool, QuorumState, compute_byte_interval};
 use crate::context::{Context, Effect};
 use crate::message::{Message, PendingMessage};
@@ -28,7 +30,7 @@ pub(crate) struct ExchangeInputs<'a> {
     pub medium: Medium,
     pub period: Duration,
     pub carrier_delay: Duration,
-    /// Whether the voters that this node hears are too few.
+    /// Whether the voters that this node hears are too few, or some have lost their stores.
     pub lacks_quorum: bool,
     pub is_store_writable: bool,
 }
@@ -45,6 +47,13 @@ pub(super) fn has_small_roster(node: NodeView) -> bool {
 fn find_own_index(node: NodeView, is_urgent: bool) -> Option<usize> {
     let can_order = is_urgent || node.status.is_current && !node.progress.is_stalled(node.now);
     node.ledger.roster().find_index(node.status.signing_voter.filter(|_| can_order)?)
+}
+
+/// Returns whether to search the unordered events for a lost store's entries at each step. A node that is merely catching up may
+/// hold thousands.
+fn should_search_events(node: NodeView) -> bool {
+    may_have_competing_chain(node)
+        && (node.status.is_restored && !node.status.is_verified || node.progress.is_stalled(node.now))
 }
 
 fn get_quorum_state(context: &mut Context, inputs: &ExchangeInputs) -> QuorumState {
@@ -64,6 +73,9 @@ impl PendingPool {
     pub fn receive_message(&mut self, context: &mut Context, message: PendingMessage) {
         if can_hold_entries(context.node()) {
             self.prune_runs(context.ledger);
+            if matches!(&message, PendingMessage::Runs(runs) if runs.iter().any(|run| run.key == context.key)) {
+                context.push_effect(Effect::OutboxStale);
+            }
             self.handle_message(context.now, context.ledger, context.verifier, &context.key, message);
             self.save_entries(context);
         }
@@ -75,24 +87,36 @@ impl PendingPool {
         }
     }
 
+    /// Forgets the known entries that have a result now.
+    pub fn update_known_entries(&mut self, context: &mut Context) -> StoreResult<()> {
+        if !self.known_entries.is_idle() {
+            self.known_entries.remove_ordered_entries(context.ledger, context.store)?;
+            self.save_entries(context);
+        }
+        Ok(())
+    }
+
     /// Returns whether to call [`Self::exchange_entries`].
     pub fn needs_exchange(&self, node: NodeView, outbox: &Outbox) -> bool {
         let has_stalled_entry =
             node.progress.is_stalled(node.now) && outbox.iter_operations(node.get_final_nonce()).any(affects_debts);
-        (!self.is_idle() || has_stalled_entry) && can_hold_entries(node)
+        (!self.is_idle() || has_stalled_entry || should_search_events(node)) && can_hold_entries(node)
     }
 
     /// Shares the pending entries with the neighbors, or has a quorum order them. No commit may be running.
     pub fn exchange_entries(&mut self, context: &mut Context, inputs: &ExchangeInputs) {
         let ExchangeInputs { outbox, link, .. } = *inputs;
         self.prune_runs(context.ledger);
+        if should_search_events(context.node()) {
+            self.add_lost_events(context, inputs.consensus, outbox);
+        }
         let quorum = get_quorum_state(context, inputs);
         if quorum == QuorumState::Missing
             && !outbox.has_changes()
             && inputs.is_store_writable
             && let Some(account) = context.node().get_own_account()
         {
-            self.add_own_entries(context.ledger, outbox, account, context.secret_key);
+            self.add_own_entries(context.node(), outbox, account);
         }
         self.save_entries(context);
         let byte_interval =

@@ -1,6 +1,6 @@
 //! Asks the neighbors for a lost store's pending entries, before the store that replaces it takes their first nonce.
 //!
-//! Once an entry of this store is ordered, every holder drops those runs, and [`super::lost_entries`] cannot get them.
+//! Once an entry of this store is ordered, every holder drops those runs, and can only list their entries.
 
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ impl PendingPool {
             self.restore_query.unanswered_count += 1;
             self.restore_query.next_time = node.now + MAX_REPLY_DELAY + round_trip;
             self.prune_runs(node.ledger);
-            let summary = PendingMessage::Summary(vec![(account.id, self.compute_head(account).nonce)]);
+            let summary = PendingMessage::Summary(vec![(account.id, self.get_end_nonce(account))]);
             context.send_message(Recipient::Neighbors, Message::Pending(summary));
         }
         Some(self.restore_query.next_time)

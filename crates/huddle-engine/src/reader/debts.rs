@@ -50,6 +50,9 @@ impl GroupReader<'_> {
             report.provisional_entries.extend(author.and_then(|author| EntryRow::from_entry(author, entry)));
         }
         report.provisional_entries.extend(invalid_requests);
+        let foreign_entries = entries.iter().filter(|entry| entry.account != self.node.get_own_id());
+        report.foreign_records =
+            foreign_entries.filter_map(|entry| Some((ledger.get_account(entry.account)?.key, entry.clone()))).collect();
         // A checkpoint may have skipped the records of expenses that are not reported yet.
         let skipped_positions = final_length + withheld.len() as u64..self.node.ledger.log().length();
         let skipped =
@@ -80,10 +83,11 @@ impl GroupReader<'_> {
         joins.extend(self.node.local.join.iter().filter(|_| account.is_some()).map(|join| (self.node.key, join)));
         let mut provisional = ProvisionalLedger::new(self.node.ledger, runs, &joins);
         self.revive_accounts(&mut provisional, &[own_id])?;
-        // A restored store's own entries displace the runs that it has got back. It signs those again later.
-        for (tag, entry) in pool.lost_entries.list_unsigned_entries(self.outbox) {
-            let may_be_ordered = entry.nonce < self.node.get_final_nonce() && !self.planner.has_complete_history();
+        // A restored store signs the entries that it has got back only once its query has ended.
+        for (tag, entry) in pool.known_entries.list_unsigned_entries(own_id, self.outbox) {
+            let may_be_ordered = entry.nonce < self.node.get_final_nonce() && self.node.has_unknown_entries();
             if !may_be_ordered
+                && self.node.has_open_account()
                 && !provisional.entries.iter().any(|executed| (executed.account, executed.tag) == (own_id, tag))
             {
                 provisional.execute_unsigned_entry(own_id, tag, entry.operation.clone());

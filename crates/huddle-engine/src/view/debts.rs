@@ -34,8 +34,9 @@ pub struct DebtsView {
     pub provisional_entries: Vec<ProvisionalEntryView>,
     /// The entries that were entered again in a later group.
     pub carried_entries: Vec<CarriedEntryView>,
-    /// This account's requests that have no position and are not included: they have failed, are withdrawn, or wait for
-    /// something that this node lacks. `expected_rejection` has the reason.
+    /// What is not included: this account's requests that have failed, are withdrawn or wait for something that this node lacks,
+    /// and any member's entries that this node has held or shown and cannot have ordered. `expected_rejection` has the reason.
+    /// With `log_unavailable`, the amounts include the entry if the group has applied it.
     #[serde(default)]
     #[cfg_attr(feature = "openapi", schema(required))]
     pub omitted_entries: Vec<ProvisionalEntryView>,

@@ -64,12 +64,13 @@ impl Node {
     }
 
     /// Calls [`Engine::export_statement`]. If the kitty has other groups, the statement's debts are provisional, and its file
-    /// proves which entries `group` has applied.
+    /// proves which entries `group` has applied. Its debts also list what this device knows to be left out.
     pub(super) fn export_kitty_statement(&self, group: &Group) -> Result<StatementView> {
         let mut statement = group.update(Engine::export_statement)?;
         let Some(debts) = &mut statement.debts else { return Ok(statement) };
         // A statement covers one group, whatever another store holds.
         require_groups(debts, &Kitty { unidentified_groups: Vec::new(), ..self.device.find_kitty(group)? });
+        debts.add_omissions(self.get_debts(group)?);
         if !debts.missing_groups.is_empty() {
             group.read(|engine, _| engine.add_log_suffix(&mut statement))?;
         }

@@ -45,7 +45,7 @@ impl World {
     }
 
     /// Sums the statements that each user exports of its group.
-    fn sum_statements(&self, exports: &[(UserId, GroupIndex)]) -> DebtsView {
+    pub(super) fn sum_statements(&self, exports: &[(UserId, GroupIndex)]) -> DebtsView {
         let read_report = |&(user, group): &(UserId, GroupIndex)| {
             let view =
                 self.run_on_node(user, |node| node.export_statement(&node.get_group(self.groups[group].id)?, None));
@@ -277,4 +277,31 @@ fn shared_continuation_supersedes_an_unshared_one_of_a_later_generation() {
     join_group_as(&mut world, BEN, shared).unwrap();
     world.advance_time(TIMEOUT);
     assert_eq!(world.continue_kitty(BEN, KITTY), shared, "bug 2834");
+}
+
+/// Bug 3362. Ben learns of the dissolution from a checkpoint, and with `is_cut_off` cannot fetch the records before it.
+#[test]
+fn closing_statement_of_a_leaver_waits_for_the_end_of_the_log_while_a_member_serves_it() {
+    for is_cut_off in [false, true] {
+        let mut world = lose_quorum_after_split();
+        let payment = Request::Transfer { payee: world.users[ANN].key, amount: 7, reference: String::new() };
+        world.submit_request(BEN, KITTY, "taxi", payment.clone());
+        let continuation = world.continue_with_ben();
+        world.dissolve_kitty(continuation);
+        world.reunite_members();
+        world.run_on_group(BEN, KITTY, Group::leave);
+        world.advance_time(TIMEOUT);
+        world.submit_request(DEV, KITTY, "later", payment);
+        world.advance_time(TIMEOUT);
+        world.dissolve_kitty(KITTY);
+        world.run_on_group(BEN, KITTY, Group::wake);
+        world.step_until(|world| world.run_on_group(BEN, KITTY, Group::get_status).phase == Phase::Dissolved);
+        world.set_partition(&[BEN], is_cut_off.then_some(1));
+        let export_statement =
+            |node: &huddle_node::Node| node.export_statement(&node.get_group(world.groups[KITTY].id)?, None);
+        let result = world.query_node(world.users[BEN].device, export_statement).unwrap();
+        assert_eq!(result.map(drop).map_err(|error| error.get_code()), Err("log_unavailable"));
+        world.advance_time(Duration::from_secs(20));
+        assert_eq!(world.sum_statements(&[(BEN, KITTY), (BEN, continuation)]).is_provisional, is_cut_off);
+    }
 }

@@ -12,7 +12,7 @@ use crate::setup::add_user;
 use crate::world::{UserId, World};
 
 /// Long enough to detect a missing quorum and to exchange the pending entries.
-const EXCHANGE_TIME: Duration = Duration::from_secs(30);
+pub(super) const EXCHANGE_TIME: Duration = Duration::from_secs(30);
 
 /// Only Ann and Ben of five hear each other.
 fn lose_quorum() -> World {
@@ -406,9 +406,8 @@ fn restored_author_counts_its_held_expenses_during_a_stall() {
 
 /// Bug 3223.
 #[test]
-#[should_panic(expected = "Ben lacks the new expense")]
 fn restored_author_passes_a_new_expense_to_the_holder_of_its_earlier_ones() {
-    assert_eq!(add_expense_after_restore_in_stall().read_net(BEN, BEN), (-80, true), "Ben lacks the new expense");
+    assert_eq!(add_expense_after_restore_in_stall().read_net(BEN, BEN), (-80, true));
 }
 
 /// Bug 2833.

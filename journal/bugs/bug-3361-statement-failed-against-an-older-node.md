@@ -1,0 +1,7 @@
+# Bug 3361: `statement --output` failed against a running node of 0.5.0
+
+- **Found by** the client tester, a model, on real processes.
+- **Symptom.** The command wrote the file, and exited with 1.
+- **Cause.** It records the saved statement through a route that 0.5.0 lacks.
+- **Fix.** The client ignores `unknown_path` for that request.
+- **Test.** None in the repository, because it needs the released binary. The tester's script of all commands against 0.5.0 nodes passes.
