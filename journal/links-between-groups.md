@@ -45,3 +45,7 @@ A sum must know whether the old group applied the original of a copy.
 - The old group has a pending entry until it revives, so its members keep probing for a quorum while their radios are on.
 - Any member can keep a sum provisional by continuing and never closing the new group. The view names that member.
 - If no phone that knows of the continuation returns, the old group still shows its own sum as final (bug 1665).
+
+## Later change
+
+Release 0.5.0 ignored that `Cancel`, and showed the partial sum as final. A link is now a copy: see [bug 3465](bugs/bug-3465-older-member-showed-a-partial-sum-as-final.md).

@@ -32,7 +32,7 @@ The dissolution's notice and query and the restore query stay. They decide wheth
 `random_outages.rs` lets three authors record entries, crash and restore backups in changing partitions. It found three further causes:
 
 - A chain with only a lost store's `Barrier`, in a carrier's event, displaced everything. The store now also completes the chains in unordered events.
-- A store does not know that it is restored if the lost one signed only runs. The condition is therefore that it is not current.
+- A store does not know that it is restored if the lost one signed at most one event since the backup. The condition is therefore that it is not current.
 - Bugs 3461 and 3462.
 
 In 2 of 300 seeds an entry was listed as `displaced` until its author returned. In the one that was traced, a lost store's `Barrier` was ordered that the author had never seen.

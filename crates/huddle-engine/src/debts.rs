@@ -7,6 +7,7 @@ mod sum;
 use std::collections::BTreeMap;
 
 use huddle_ledger::{CountedExpense, GroupDebts, VerifiedStatement};
+use huddle_store::Table;
 use huddle_types::{
     Amount, CarriedAction, CarriedEntry, CopiedContent, EntryCopy, EntryOrigin, EntryRecord, EntryTag, GroupId, Memo,
     Operation, Position, PublicKey, Rejection,
@@ -15,12 +16,18 @@ use huddle_types::{
 pub(crate) use self::continuation::build_carried_entry;
 use crate::{EntryKind, ExpenseView, Request, SubmissionId};
 
+/// The row of [`crate::ContinuationView::superseding_generation`].
+pub(crate) const SUPERSEDING_GENERATION: Table<(), u8> = Table::new("engine.superseding_generation");
+
+/// The generation with which a group competes, whether it is shared, and its own generation.
+pub(crate) type Rank = (u8, bool, u8);
+
 /// One group's input to [`DebtsView::sum_groups`](crate::DebtsView::sum_groups).
 #[derive(Clone, Debug)]
 pub struct DebtReport {
     pub(crate) debts: GroupDebts,
     /// A group continues those of its lineage with a lower rank.
-    pub(crate) rank: (u8, bool),
+    pub(crate) rank: Rank,
     /// Whether the node knows of every final entry.
     pub(crate) is_current: bool,
     /// The number of records that clients see as final.
@@ -62,7 +69,7 @@ impl DebtReport {
     pub(crate) fn from_final_state(mut debts: GroupDebts) -> Self {
         debts.remove_invented_copies();
         Self {
-            rank: (debts.lineage.generation, true),
+            rank: (debts.lineage.generation, true, debts.lineage.generation),
             debts,
             is_current: true,
             final_length: u64::MAX,

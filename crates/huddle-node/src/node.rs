@@ -108,6 +108,7 @@ impl Node {
             // A crash must not leave a staff device without the seed.
             vendor_seed.map_or(Ok(()), |seed| engine.save_vendor_seed(now, seed)).map(|()| engine)
         };
+        self.supersede_unshared_groups(&invite.genesis)?;
         let group = self.add_group(invite.genesis.compute_group_id(), config, start_engine)?;
         if vendor_seed.is_some() {
             self.device.commit_known_stall(&invite.genesis)?;

@@ -53,17 +53,26 @@ pub struct CarriedEntry {
 }
 
 impl CarriedEntry {
-    /// Returns the *link* that names `group`, of this `generation`, as another group of the lineage. It cancels nothing,
-    /// because no expense lacks a tag.
-    pub fn new_link(group: GroupId, generation: u8) -> Self {
-        let origin = EntryOrigin { group, author: PublicKey([generation; 32]), tag: EntryTag::NONE };
-        Self { origin, action: CarriedAction::Cancel }
+    /// Returns the *link* with which `sender` names `group`, of this `generation`, as another group of the lineage. It is the
+    /// copy of a payment to its own author, which changes no debt. So release 0.5.0, too, shows no sum without `group` as final.
+    pub fn new_link(sender: PublicKey, group: GroupId, generation: u8) -> Self {
+        let copy = EntryCopy {
+            min_nonce: Nonce::MAX,
+            min_position: Position::MAX,
+            memo: format!("Also sum group {group:.8}").parse().expect("the memo is short"),
+            content: CopiedContent::Payment { payee: sender, amount: generation.into() },
+        };
+        Self { origin: EntryOrigin { group, author: sender, tag: EntryTag::NONE }, action: CarriedAction::Copy(copy) }
     }
 
-    /// Returns the arguments of [`Self::new_link`], if this is a link.
+    /// Returns the group and the generation of [`Self::new_link`], if this is a link.
     pub fn as_link(&self) -> Option<(GroupId, u8)> {
-        let (group, generation) = (self.origin.group, self.origin.author.0[0]);
-        (*self == Self::new_link(group, generation)).then_some((group, generation))
+        let EntryOrigin { group, author, tag } = self.origin;
+        let CarriedAction::Copy(EntryCopy { content: CopiedContent::Payment { amount, .. }, .. }) = self.action else {
+            return None;
+        };
+        let generation = u8::try_from(amount).ok().filter(|_| tag == EntryTag::NONE)?;
+        (*self == Self::new_link(author, group, generation)).then_some((group, generation))
     }
 }
 

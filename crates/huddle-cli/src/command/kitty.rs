@@ -1,7 +1,7 @@
 //! Commands for payment requests, split expenses and refunds.
 
 use anyhow::Result;
-use huddle_engine::{Guest, Participant, PaymentRequestView, Request};
+use huddle_engine::{ExpenseView, Guest, Participant, PaymentRequestView, Request};
 
 use super::context::{Context, GroupContext};
 use super::debts::{warn_if_pending_earlier, warn_of_paid_shares};
@@ -101,9 +101,12 @@ impl SplitCommand {
     }
 }
 
-/// Record that you gave cash to a member, which lowers what you owe; a memo that starts with "Cash repayment" labels it so
+/// Record that you gave cash to a member, which lowers what you owe
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  huddle repay Ann 20")]
+#[command(
+    after_help = "The memo gets the prefix \"Cash repayment\", which tells it from a split. With --id, add that yourself.\n\n\
+                        Example:\n  huddle repay Ann 20"
+)]
 pub struct RepayCommand {
     /// The recipient's name, @id or key
     recipient: String,
@@ -120,9 +123,20 @@ impl RepayCommand {
         let (account, total) = (group.resolve_member(&self.recipient).await?, group.parse_amount(&self.amount)?);
         warn_if_pending_earlier(&group, total).await?;
         let participants = vec![Participant { account, weight: 1 }];
-        let request = Request::Split { total, participants, reference: self.options.memo };
+        // The memo is part of the request's tag, and release 0.5.0 may have executed a chosen id without the prefix.
+        let MemoOptions { memo, submit } = &self.options;
+        let reference = if submit.id.is_some() { memo.clone() } else { add_repayment_prefix(memo) };
+        let request = Request::Split { total, participants, reference };
         let description = format!("cash repayment of {} to {}", group.currency.format_money(total), self.recipient);
         self.options.submit.submit_request(&group, &request, &description).await
+    }
+}
+
+fn add_repayment_prefix(memo: &str) -> String {
+    match memo {
+        "" => ExpenseView::REPAYMENT_MEMO.to_owned(),
+        _ if memo.starts_with(ExpenseView::REPAYMENT_MEMO) => memo.to_owned(),
+        _ => format!("{}: {memo}", ExpenseView::REPAYMENT_MEMO),
     }
 }
 

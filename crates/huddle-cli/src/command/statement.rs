@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -22,20 +23,41 @@ use super::query::fetch_balance;
 use super::saved_files::{commit_export, write_proof_file};
 use super::submission::{SubmitOptions, TimeoutOption};
 
+/// How long `dissolve` waits to hear from members that count as absent, because the status lags a return.
+const RETURN_DELAY: Duration = Duration::from_secs(3);
+
+/// Lists the other members that have no vote, are asleep or are not heard.
+async fn list_absent_members(group: &GroupContext) -> Result<Vec<String>> {
+    let (status, members) = (group.client.get_status().await?, group.client.list_members().await?);
+    let is_absent = |member: &&MemberView| {
+        let is_missing = status.missing_voters.iter().any(|voter| voter.id == member.id);
+        member.key != status.key && (member.state == MemberState::Suspended || member.is_asleep || is_missing)
+    };
+    Ok(members.iter().filter(is_absent).map(|member| format_account(&member.name, member.id)).collect())
+}
+
+async fn warn_of_absent_members(group: &GroupContext) -> Result<()> {
+    if list_absent_members(group).await?.is_empty() {
+        return Ok(());
+    }
+    tokio::time::sleep(RETURN_DELAY).await;
+    let names = list_absent_members(group).await?;
+    if !names.is_empty() {
+        eprintln!(
+            "Warning: these members are absent or have yet to regain their votes: {}. What they have entered and not sent \
+             will never count.",
+            names.join(", ")
+        );
+    }
+    Ok(())
+}
+
 pub async fn dissolve_group(context: &Context, submit: SubmitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     let members = group.client.list_members().await?;
     let is_host = members.iter().any(|member| member.key == group.status.key && member.is_host);
-    let is_away = |member: &&MemberView| {
-        let is_missing = group.status.missing_voters.iter().any(|voter| voter.id == member.id);
-        member.key != group.status.key && (member.state == MemberState::Suspended || member.is_asleep || is_missing)
-    };
-    let names = Vec::from_iter(members.iter().filter(is_away).map(|member| format_account(&member.name, member.id)));
-    if group.status.stall.is_none() && !names.is_empty() {
-        eprintln!(
-            "Warning: what these absent members have entered and not sent will never count: {}.",
-            names.join(", ")
-        );
+    if group.status.stall.is_none() {
+        warn_of_absent_members(&group).await?;
     }
     let action = if is_host { "dissolution of" } else { "vote to dissolve" };
     submit.submit_request(&group, &Request::Dissolve {}, &format!("{action} \"{}\"", group.status.settings.name)).await

@@ -29,8 +29,15 @@ async fn unreadable_entries_are_named_and_the_rest_is_settled() {
 
 #[tokio::test]
 async fn receipts_top_ups_and_conflicting_results_are_settled_from_files() {
+    settle_receipts(450, 0).await;
+    // Without --vendors and --challenge, a ticket's leftover is provisional.
+    settle_receipts(1000, 3).await;
+}
+
+/// Settles a sale of 450 from a ticket of `ticket_value`. With consistent files, the exit status must be `complete_exit_code`.
+async fn settle_receipts(ticket_value: u64, complete_exit_code: i32) {
     let (operator, mut stall) = (Operator::create().await, TestGroup::new(create_stall_genesis(0, 0)));
-    let (ticket, issuer) = (TestSource::issue_ticket(0, 1000), derive_operator_key());
+    let (ticket, issuer) = (TestSource::issue_ticket(0, ticket_value), derive_operator_key());
     let (position, request) = stall.sell(&ticket, 0..450);
     stall.submit_operation(AccountId(0), Operation::Dissolve).unwrap();
     operator.write_file("stall.json", Proof::Statement(Box::new(stall.export_sales_statement(..))).to_json());
@@ -42,17 +49,16 @@ async fn receipts_top_ups_and_conflicting_results_are_settled_from_files() {
     operator.write_file("top-ups.csv", format!("top_up\n{top_up}\n"));
     assert!(operator.run_text("verify paid.json").await.contains("purchase of 4.50 EUR"));
 
-    // Without --vendors and --challenge the ticket's leftover is provisional, so the exit status is always 3.
-    let settle = async |arguments: &str| {
+    let settle = async |arguments: &str, exit_code| {
         let line = format!("settle {arguments} --issuer {} --json", issuer.get_public_key());
-        let report = operator.run_command(line).await.expect_json(3);
+        let report = operator.run_command(line).await.expect_json(exit_code);
         let fields = ["stale_sources", "withheld_groups", "missing_vendors", "refused_files"];
         let causes = Vec::from_iter(fields.into_iter().filter(|&field| !report[field].as_array().unwrap().is_empty()));
         (report["currencies"][0]["totals"]["owed"].as_u64().unwrap(), causes)
     };
-    assert_eq!(settle("paid.json").await, (450, vec!["stale_sources"]));
-    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv").await, (2450, vec![]));
-    assert_eq!(settle("stall.json refunded.json --output result").await, (400, vec!["withheld_groups"]));
+    assert_eq!(settle("paid.json", 3).await, (450, vec!["stale_sources"]));
+    assert_eq!(settle("stall.json paid.json --top-ups top-ups.csv", complete_exit_code).await, (2450, vec![]));
+    assert_eq!(settle("stall.json refunded.json --output result", 3).await, (400, vec!["withheld_groups"]));
     let proof_path = format!("result/proofs/conflicting-results-{}.json", stall.ledger.group());
     assert!(operator.run_text(format!("verify {proof_path}")).await.contains("with 0.50 EUR REFUNDED"));
     let line = format!("settle stall.json --issuer {} --top-ups top-ups.csv", operator.issuer);

@@ -161,6 +161,24 @@ test("the dissolve form names a sleeping member, whose dropped expense stays lis
   await waitForItem(cleoPage, "Entries that are not included", "Firewood", "40.00 EUR", "closed first");
 });
 
+test("the holder of an expense that the group closed without lists it, also in the statement", async (context) => {
+  const devices = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev", "Eve", "Fay", "Gus"]);
+  const { Ben: ben, Cleo: cleo, ...others } = devices;
+  await Promise.all(Object.values(others).map((device) => device.killNode()));
+  await ben.runLine("split 40 @0 @1 --memo=Firewood --no-wait");
+  await waitUntil(async () => (await cleo.runJson("debts")).provisional_entries.length === 1);
+  await Promise.all([ben, cleo].map((device) => device.killNode()));
+  await Promise.all(Object.values(others).map((device) => device.startNode()));
+  await others.Ann.runLine("dissolve --timeout=60");
+  await cleo.startNode();
+  const page = await cleo.openWallet();
+  await waitForText(page, /^The group closed without 1 record$/);
+  await selectTab(page, "Debts");
+  await waitForItem(page, "Entries that are not included", "Expense by Ben", "Firewood", "closed first");
+  await clickButton(page, "Closing statement");
+  await waitForDialogText(page, "Firewood");
+});
+
 test("the credit limit is described as a limit on payments only", async (context) => {
   const page = await (await Device.createDevice(context, await startRadio())).openWallet();
   await clickButton(page, "Create a group");

@@ -154,7 +154,7 @@ test("the open page of a member that has left shows the dissolution, and a new v
   // A larger roster could remove the restored voter as silent, before it asks for a new id.
   const { Ann: ann, Ben: ben } = await formGroup(context, ["Ann", "Ben", "Cleo", "Dev"]);
   await ben.createBackup();
-  // Until then others can carry the payment. The backup would lack no event of this voter, which would keep its id.
+  // A backup that lacks at most one event rightly keeps its voter id. Becoming current takes one, and the payment another.
   await ben.waitForStatus((status) => status.phase === "voting" && status.is_current);
   await ben.runLine("pay Ann 1");
   await ben.restoreBackup();

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
+import { waitUntil } from "./devices.js";
 import {
   clickButton,
   getIconName,
@@ -29,10 +30,27 @@ async function openWallet(name) {
 
 const [ann, finn] = [await openWallet("Ann"), await openWallet("Finn")];
 
+/**
+ * On a loaded machine a paused voter can be suspended just before the cut. The group is then healed, and cut again.
+ * @returns {Promise<void>}
+ */
+function partitionSixVoters() {
+  return waitUntil(async () => {
+    await dashboard.getByText("A payment needs 5 of 6 voters").waitFor();
+    await clickButton(dashboard, "Cut the group in two");
+    await waitForItem(dashboard, "Phones", "Finn", "Reconnect");
+    const { groups } = await ann.evaluate(
+      async (path) => (await import(path)).fetchJson("GET", "/v1/groups"),
+      "/common/http.js",
+    );
+    if (groups[0].voter_count === 6) return true;
+    await clickButton(dashboard, "Heal");
+    return false;
+  });
+}
+
 test("a payment during a partition stays pending, says why, and is final after healing", async () => {
-  await dashboard.getByText("A payment needs 5 of 6 voters").waitFor();
-  await clickButton(dashboard, "Cut the group in two");
-  await waitForItem(dashboard, "Phones", "Finn", "Reconnect");
+  await partitionSixVoters();
   await sendPayment(ann, { payee: "Finn", amount: "12.50", memo: "Tacos" });
   const item = await waitForItem(ann, "Activity", "Tacos", "Pending", "2 more members needed", "may still complete");
   assert.equal(await getIconName(item), "clock");

@@ -52,12 +52,15 @@ export function findReplacement(groups, groupId) {
  * @param {Schemas["Status"][]} groups
  * @param {Schemas["Status"]} status
  * @returns {Schemas["Status"] | undefined} The latest of `groups` that continues the kitty of `status`, even if it has ended.
- *   A group that this device shares with nobody yields to another of its generation.
+ *   A group that this device shares with nobody yields to another of its generation, and to one that it has joined since.
  */
 export function findSuccessor(groups, status) {
   /** @type {(status: Schemas["Status"]) => number} */
-  const getRank = ({ continuation }) =>
-    2 * (continuation?.generation ?? 0) - Number(continuation?.is_unshared ?? false);
+  const getRank = ({ continuation }) => {
+    if (!continuation) return 0;
+    const { generation, is_unshared: isUnshared, superseding_generation: supersedingGeneration } = continuation;
+    return 512 * (supersedingGeneration ?? generation) + (isUnshared ? 0 : 256) + generation;
+  };
   const firstGroupId = status.continuation?.first_group_prefix ?? status.group_id;
   return groups
     .filter((other) => other.continuation && firstGroupId.startsWith(other.continuation.first_group_prefix))

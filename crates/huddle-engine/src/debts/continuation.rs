@@ -118,7 +118,7 @@ impl DebtReport {
         let mut unlinked = known_groups.clone();
         unlinked.retain(|&group, generation| *generation > 0 && group != self.debts.group);
         self.iter_linked_groups().for_each(|(group, _)| _ = unlinked.remove(&group));
-        let links = unlinked.into_iter().map(|(group, generation)| CarriedEntry::new_link(group, generation));
+        let links = unlinked.into_iter().map(|(group, generation)| CarriedEntry::new_link(*key, group, generation));
         let mut cancellations = BTreeMap::new();
         for report in reports.iter().filter(|report| report.debts.group != self.debts.group) {
             let entries = report.debts.iter_carried_entries(key).filter(|(position, entry)| {

@@ -64,7 +64,7 @@ impl Engine {
             key: self.key,
             settings: self.ledger.genesis().into(),
             stall: crate::StallView::from_genesis(self.ledger.genesis()),
-            continuation: crate::ContinuationView::new(&self.ledger, &self.key),
+            continuation: crate::ContinuationView::new(self.node()),
             phase: self.get_phase(),
             is_customer: self.is_customer(),
             is_visit: false,

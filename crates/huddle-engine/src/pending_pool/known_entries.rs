@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_ledger::{Ledger, affects_debts};
 use huddle_store::{Direction, Result as StoreResult, Store, Table};
 use huddle_types::{
-    Account, AccountId, Condition, Entries, EntryRecord, EntryTag, GroupId, Nonce, Operation, Position, PublicKey,
-    Rejection,
+    Account, AccountId, CarriedEntry, Condition, Entries, EntryRecord, EntryTag, GroupId, Nonce, Operation, Position,
+    PublicKey, Rejection,
 };
 use serde::{Deserialize, Serialize};
 
@@ -244,13 +244,16 @@ impl KnownEntries {
         })
     }
 
-    /// Lists the links that `ledger` lacks, and whose senders are closed or have consumed their nonces.
-    pub fn list_orphaned_links(&self, ledger: &Ledger) -> Vec<Operation> {
+    /// Lists, as links of `own_key`, those that `ledger` lacks and whose senders are closed or have consumed their nonces.
+    pub fn list_orphaned_links(&self, ledger: &Ledger, own_key: PublicKey) -> Vec<Operation> {
         let is_orphaned = |&(&(id, _), entry): &(&EntryKey, &KnownEntry)| {
-            find_link(&entry.operation).is_some_and(|(group, _)| !ledger.has_link(&group))
-                && ledger.get_account(id).is_none_or(|account| !account.is_open() || account.next_nonce > entry.nonce)
+            ledger.get_account(id).is_none_or(|account| !account.is_open() || account.next_nonce > entry.nonce)
         };
-        self.entries.iter().filter(is_orphaned).map(|(_, entry)| entry.operation.clone()).collect()
+        let links = self.entries.iter().filter(is_orphaned).filter_map(|(_, entry)| find_link(&entry.operation));
+        let links = links.filter(|(group, _)| !ledger.has_link(group));
+        links
+            .map(|(group, generation)| Operation::Carried(Box::new(CarriedEntry::new_link(own_key, group, generation))))
+            .collect()
     }
 
     /// Gives a nonce to each entry of `own_account` whose tag `outbox` lacks. The account may have no unknown entry below `head`.

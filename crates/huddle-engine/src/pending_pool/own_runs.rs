@@ -21,7 +21,7 @@ use crate::outbox::{ChainHead, Outbox};
 use crate::unordered::iter_unordered_runs;
 
 /// Returns whether a lost store's entries may still execute, because no entry or event of this run is ordered. A store cannot tell
-/// that it is restored if the lost one has only signed runs since the backup.
+/// that it is restored if the lost one has signed at most one event since the backup.
 pub(super) fn may_have_competing_chain(node: NodeView) -> bool {
     can_hold_entries(node) && !node.status.is_fresh
 }

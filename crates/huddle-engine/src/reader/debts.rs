@@ -35,8 +35,8 @@ impl GroupReader<'_> {
         let ProvisionalLedger { ledger, entries } = provisional;
         let mut report =
             DebtReport::from_final_state(GroupDebts::from_ledger(&ledger, &self.node.store.list_archived_accounts()?));
-        let (own_key, final_length) = (self.node.key, self.node.status.reported_length);
-        report.rank = ContinuationView::new(self.node.ledger, &own_key).map_or(report.rank, |view| view.get_rank());
+        let final_length = self.node.status.reported_length;
+        report.rank = ContinuationView::new(self.node).map_or(report.rank, |view| view.get_rank());
         report.final_length = final_length;
         report.is_current =
             self.is_account_current() && self.node.ledger.log().length() <= final_length + PAGE_LENGTH as u64;

@@ -189,7 +189,7 @@ impl GroupReader<'_> {
             Operation::Deposit(deposit) => (self.node.ledger.find_account_id(&deposit.payee), Some(deposit.amount), ""),
             Operation::SaleRefund(refund) => (None, Some(refund.amount), refund.memo.as_str()),
             Operation::AppointHost(host) => (Some(*host), None, ""),
-            Operation::Carried(entry) => {
+            Operation::Carried(entry) if entry.as_link().is_none() => {
                 let (amount, memo) = crate::debts::describe_carried_entry(entry);
                 (None, amount, memo)
             }

@@ -1,9 +1,10 @@
 //! Who owes whom.
 
-use huddle_ledger::Ledger;
 use huddle_types::{GroupId, Lineage, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::debts::{Rank, SUPERSEDING_GENERATION};
+use crate::node_view::NodeView;
 use crate::{EntryKind, Request, SubmissionId};
 
 /// Who owes whom, with the open shares of expenses. Amounts are in minor units. None of it is spendable.
@@ -77,19 +78,22 @@ pub struct ContinuationView {
     /// Whether this device founded the group, and nobody has joined it. Any other group of that generation supersedes it.
     #[serde(default)]
     pub is_unshared: bool,
+    /// If it is unshared, the lower generation of a group that this device has joined since, and that supersedes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub superseding_generation: Option<u8>,
 }
 
 impl ContinuationView {
-    pub(crate) fn new(ledger: &Ledger, own_key: &PublicKey) -> Option<Self> {
+    pub(crate) fn new(NodeView { ledger, key, store, .. }: NodeView) -> Option<Self> {
         let Lineage { id, generation } = ledger.genesis().find_continued_lineage()?;
-        let is_unshared =
-            ledger.genesis().founder == *own_key && !ledger.iter_accounts().any(|account| account.key != *own_key);
-        Some(Self { first_group_prefix: id.to_string(), generation, is_unshared })
+        let is_unshared = ledger.genesis().founder == key && !ledger.iter_accounts().any(|account| account.key != key);
+        let superseding_generation = is_unshared.then(|| store.get_row(&SUPERSEDING_GENERATION, &()).ok()?).flatten();
+        Some(Self { first_group_prefix: id.to_string(), generation, is_unshared, superseding_generation })
     }
 
     /// A group continues those of its lineage with a lower rank.
-    pub(crate) fn get_rank(&self) -> (u8, bool) {
-        (self.generation, !self.is_unshared)
+    pub(crate) fn get_rank(&self) -> Rank {
+        (self.superseding_generation.unwrap_or(self.generation), !self.is_unshared, self.generation)
     }
 }
 

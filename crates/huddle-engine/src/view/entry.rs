@@ -203,7 +203,7 @@ pub enum SubmissionState {
     Applied,
     /// Final, and it had no effect.
     Rejected,
-    /// It has no position and never will, because the group was dissolved or the account expelled first.
+    /// It has no position and never will, for example because the group was dissolved or the account expelled first.
     Failed,
 }
 

@@ -220,9 +220,12 @@ impl Network {
         self.assert_stopped_with_notice(index, "device_unconfirmed");
     }
 
-    /// Asserts that device `index` does not vouch, because the former devices of the lost voters could outweigh it.
+    /// Asserts that device `index` does not vouch, because the former devices of the lost voters could outweigh it. A confirmation
+    /// changes nothing.
     #[track_caller]
     fn assert_renewal_refused(&mut self, index: usize) {
+        self.assert_stopped_with_notice(index, "too_few_intact_voters");
+        self.devices[index].engine.confirm_device(self.now).unwrap();
         self.assert_stopped_with_notice(index, "too_few_intact_voters");
     }
 
@@ -351,10 +354,12 @@ fn newcomer_that_stopped_before_its_first_event_does_not_vouch_after_its_replace
     network.assert_device_unconfirmed(1);
 }
 
-/// Returns three voters, of which the last has retired and moved. Only the founder has heard every endorsement, and has signed.
-fn sign_cut_on_founder_only() -> Network {
+/// Returns three voters, of which the last has moved. Only the founder has heard every endorsement, and has signed.
+fn sign_cut_on_founder_only(is_retired: bool) -> Network {
     let mut network = form_idle_group(3);
-    network.devices[2].engine.retire_store(network.now).unwrap();
+    if is_retired {
+        network.devices[2].engine.retire_store(network.now).unwrap();
+    }
     network.replace_device(2, network.copy_store(2));
     while network.get_notice_code(0).is_none() {
         network.run_for(STEP);
@@ -365,23 +370,30 @@ fn sign_cut_on_founder_only() -> Network {
 
 #[test]
 fn old_device_does_not_complete_its_signed_cut_after_another_renewal() {
-    let mut network = sign_cut_on_founder_only();
-    let backups = [1, 2].map(|index| (index, network.copy_store(index)));
-    let old_device = network.move_member(0);
-    network.complete_transfer(0, "rent", 1, 40);
-    for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
-        network.replace_device(index, disk);
+    for is_retired in [false, true] {
+        let mut network = sign_cut_on_founder_only(is_retired);
+        let backups = [1, 2].map(|index| (index, network.copy_store(index)));
+        let old_device = network.move_member(0);
+        network.complete_transfer(0, "rent", 1, 40);
+        for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
+            network.replace_device(index, disk);
+        }
+        if is_retired {
+            network.assert_device_unconfirmed(0)
+        } else {
+            network.assert_renewal_refused(0)
+        }
+        assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
+        let notice = network.devices[1].engine.get_status(network.now).store_notice.unwrap();
+        assert_eq!(notice.message.contains("confirm-device"), is_retired, "{}", notice.message);
     }
-    network.assert_device_unconfirmed(0);
-    assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
-    assert!(network.devices[1].engine.get_status(network.now).store_notice.unwrap().message.contains("confirm-device"));
 }
 
 #[test]
 fn interrupted_signer_completes_its_cut_unasked_unless_another_intact_voter_has_moved() {
-    for is_restart in [false, true] {
+    for (is_restart, is_retired) in [(false, false), (false, true), (true, false), (true, true)] {
         for change in ["none", "restart", "restore", "move"] {
-            let mut network = sign_cut_on_founder_only();
+            let mut network = sign_cut_on_founder_only(is_retired);
             match is_restart {
                 true => network.restart_device(0),
                 false => network.devices[0].engine.handle_suspend(network.now),
@@ -391,6 +403,11 @@ fn interrupted_signer_completes_its_cut_unasked_unless_another_intact_voter_has_
                 "restore" => {
                     let invite = network.devices[0].engine.create_invite(network.now).unwrap();
                     network.wipe_store(1, &invite);
+                }
+                "move" if !is_retired => {
+                    network.replace_device(1, network.copy_store(1));
+                    network.assert_renewal_refused(0);
+                    continue;
                 }
                 "move" => {
                     network.replace_device(1, network.copy_store(1));
@@ -453,6 +470,15 @@ fn renewal_below_the_threshold_waits_for_each_intact_voter_and_names_those_that_
             network.devices[index].engine.confirm_device(network.now).unwrap();
         }
         network.complete_transfer(member_count - 1, "second", 0, 1);
+    }
+}
+
+#[test]
+fn renewal_that_unretired_devices_could_outweigh_is_refused_by_each_intact_voter() {
+    for (member_count, intact_count) in [(3, 1), (6, 3)] {
+        let mut network = form_idle_group(member_count);
+        (intact_count..member_count).for_each(|index| _ = network.replace_device(index, network.copy_store(index)));
+        (0..intact_count).for_each(|index| network.assert_renewal_refused(index));
     }
 }
 

@@ -255,3 +255,17 @@ proptest! {
         prop_assert_eq!(nets, [0, share + bob_share, -bob_share, -share]);
     }
 }
+
+/// Bug 3465. Release 0.5.0 knows no links, and marks a sum as provisional if it lacks the origin of a copy.
+#[test]
+fn link_is_a_copy_that_names_its_group_and_changes_no_debt() {
+    let ([mut group, continuation], sender) = ([0, 1].map(create_kitty), derive_key(ALICE).get_public_key());
+    let (linked_id, expected_content) =
+        (*continuation.ledger.group(), CopiedContent::Payment { payee: sender, amount: 2 });
+    let link = CarriedEntry::new_link(sender, linked_id, 2);
+    assert!(matches!(&link.action, CarriedAction::Copy(copy) if copy.content == expected_content));
+    assert_eq!((link.origin.group, link.as_link()), (linked_id, Some((linked_id, 2))));
+    submit_carried(&mut group, ALICE, &link).unwrap();
+    let debts = sum_debts(&[&group]);
+    assert!(group.ledger.has_link(&linked_id) && debts.copies.is_empty() && debts.payments.is_empty());
+}

@@ -4,7 +4,7 @@ use huddle_engine::{
     DebtReport, DebtsView, Engine, Error as EngineError, NewGroup, Request, StatementView, Status, SubmissionId,
     SubmissionState,
 };
-use huddle_types::{CarriedAction, CarriedEntry, Hash};
+use huddle_types::{CarriedAction, CarriedEntry, Genesis, Hash, Lineage};
 
 use super::Node;
 use crate::device::{Kitty, read_debt_report};
@@ -95,6 +95,25 @@ impl Node {
     /// Only a device or a set of statements with both then has a final sum.
     pub fn continue_group_separately(&self, group: &Group) -> Result<Group> {
         self.continue_kitty(group, true)
+    }
+
+    /// Makes the continuation with `genesis`, which this device is about to join for the first time, supersede the later generations
+    /// that it has founded alone. A device that shares a later one joins it only to complete the sum.
+    pub(super) fn supersede_unshared_groups(&self, genesis: &Genesis) -> Result<()> {
+        let Some(Lineage { id, generation }) = genesis.find_continued_lineage() else { return Ok(()) };
+        let read_view = |group: Group| Some((group.get_status().ok()?.continuation?, group));
+        let groups = self.device.list_groups();
+        let mut later_groups = Vec::from_iter(groups.iter().cloned().filter_map(read_view));
+        later_groups.retain(|(view, _)| view.first_group_prefix == id.to_string() && view.generation > generation);
+        if groups.iter().any(|group| group.get_id() == genesis.compute_group_id())
+            || later_groups.iter().any(|(view, _)| !view.is_unshared)
+        {
+            return Ok(());
+        }
+        later_groups.retain(|(view, _)| view.superseding_generation.is_none_or(|earlier| earlier > generation));
+        later_groups
+            .iter()
+            .try_for_each(|(_, group)| group.update(|engine, now| engine.supersede_continuation(now, generation)))
     }
 
     fn continue_kitty(&self, group: &Group, is_separate: bool) -> Result<Group> {

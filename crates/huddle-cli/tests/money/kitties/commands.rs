@@ -1,5 +1,7 @@
 //! What the commands of a kitty select, report and warn of.
 
+use std::time::Duration;
+
 use serde_json::json;
 
 use super::{form_kitty, join_kitty, read_nets, wait_for_debts};
@@ -133,4 +135,45 @@ async fn repayment_without_a_memo_is_the_request_of_release_0_5() {
     let [ann, _ben] = network.form_group(["Ann", "Ben"]).await;
     let position = ann.run_line("split 4 Ben --id cash").await["position"].take();
     assert_eq!(ann.run_line("repay Ben 4 --id cash").await["position"], position);
+}
+
+/// Runs `repay` with `options`, and returns the expense's `is_repayment` and `reference`.
+async fn read_repayment(options: &str) -> (bool, String) {
+    let network = Network::start().await;
+    let [ann, _ben] = network.form_group(["Ann", "Ben"]).await;
+    ann.run_line(format!("repay Ben 4{options}")).await;
+    let expense = ann.run_line("debts").await["expenses"][0].take();
+    (expense["is_repayment"] == true, expense["reference"].as_str().unwrap().to_owned())
+}
+
+/// Bug 2835.
+#[tokio::test]
+async fn repayment_is_labeled_with_or_without_a_memo() {
+    assert_eq!(read_repayment("").await, (true, "Cash repayment".to_owned()));
+    assert_eq!(read_repayment(" --memo Lunch").await, (true, "Cash repayment: Lunch".to_owned()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 2835")]
+async fn repayment_with_a_chosen_id_is_labeled() {
+    assert!(read_repayment(" --id cash").await.0, "bug 2835");
+}
+
+/// Bug 3466.
+#[tokio::test]
+async fn dissolution_just_after_a_return_names_only_the_member_that_is_still_absent() {
+    let network = Network::start().await;
+    let [ann, ben, cy, dev] = form_kitty(&network, ["Ann", "Ben", "Cy", "Dev"]).await;
+    [&ben, &cy, &dev].into_iter().for_each(|phone| phone.process.pause().unwrap());
+    ann.run_line("split 4 Ben --no-wait").await;
+    wait_until(async || ann.run_line("status").await["missing_voters"].as_array().unwrap().len() == 3).await;
+    // A voter counts as present until the group has ordered for 3 s without it.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let resume_members = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        [&ben, &cy].into_iter().for_each(|phone| phone.process.resume().unwrap());
+    };
+    let (output, ()) = tokio::join!(ann.run_command(&["dissolve"]), resume_members);
+    let names = Vec::from_iter(["Ben", "Cy", "Dev"].into_iter().filter(|name| output.stderr.contains(name)));
+    assert_eq!(names, ["Dev"], "{}", output.stderr);
 }

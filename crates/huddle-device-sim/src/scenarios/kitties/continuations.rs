@@ -266,17 +266,32 @@ fn link_passes_the_pending_leaves_of_members_without_a_vote() {
     assert_eq!(leave_before_continuation(world), (0, true));
 }
 
+/// Bug 2834.
 #[test]
-#[should_panic(expected = "bug 2834")]
 fn shared_continuation_supersedes_an_unshared_one_of_a_later_generation() {
     let mut world = lose_quorum_after_split();
     world.set_partition(&[BEN], Some(2));
-    let (shared, unshared) = (world.continue_kitty(ANN, KITTY), world.continue_kitty(BEN, KITTY));
-    world.continue_kitty(BEN, unshared);
+    let (shared, first) = (world.continue_kitty(ANN, KITTY), world.continue_kitty(BEN, KITTY));
+    let second = world.continue_kitty(BEN, first);
+    let participants = vec![Participant { account: world.users[BEN].key, weight: 1 }];
+    let guests = vec![Guest { name: "Gus".to_owned(), weight: 1 }];
+    world.submit_request(
+        BEN,
+        second,
+        "taxi",
+        Request::SplitWithGuests { total: 12, participants, guests, reference: String::new() },
+    );
     world.set_partition(&[BEN], Some(1));
     join_group_as(&mut world, BEN, shared).unwrap();
     world.advance_time(TIMEOUT);
-    assert_eq!(world.continue_kitty(BEN, KITTY), shared, "bug 2834");
+    world.restart_device(BEN);
+    assert_eq!(world.continue_kitty(BEN, KITTY), shared);
+    world.advance_time(TIMEOUT);
+    assert_eq!([ANN, BEN].map(|reader| world.read_net(reader, BEN)), [(-94, true); 2]);
+    // A group that he founds after the join supersedes the shared one.
+    let third = world.continue_kitty(BEN, shared);
+    join_group_as(&mut world, BEN, shared);
+    assert!(third != second && world.continue_kitty(BEN, KITTY) == third);
 }
 
 /// Bug 3362. Ben learns of the dissolution from a checkpoint, and with `is_cut_off` cannot fetch the records before it.
