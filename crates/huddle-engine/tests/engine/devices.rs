@@ -370,23 +370,25 @@ fn sign_cut_on_founder_only(is_retired: bool) -> Network {
 
 #[test]
 fn old_device_does_not_complete_its_signed_cut_after_another_renewal() {
-    for is_retired in [false, true] {
-        let mut network = sign_cut_on_founder_only(is_retired);
-        let backups = [1, 2].map(|index| (index, network.copy_store(index)));
-        let old_device = network.move_member(0);
-        network.complete_transfer(0, "rent", 1, 40);
-        for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
-            network.replace_device(index, disk);
-        }
-        if is_retired {
-            network.assert_device_unconfirmed(0)
-        } else {
-            network.assert_renewal_refused(0)
-        }
-        assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
-        let notice = network.devices[1].engine.get_status(network.now).store_notice.unwrap();
-        assert_eq!(notice.message.contains("confirm-device"), is_retired, "{}", notice.message);
+    let mut network = sign_cut_on_founder_only(true);
+    let backups = [1, 2].map(|index| (index, network.copy_store(index)));
+    let old_device = network.move_member(0);
+    network.complete_transfer(0, "rent", 1, 40);
+    for (index, disk) in backups.into_iter().chain([(0, old_device)]) {
+        network.replace_device(index, disk);
     }
+    network.assert_device_unconfirmed(0);
+    assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
+    assert!(network.devices[1].engine.get_status(network.now).store_notice.unwrap().message.contains("confirm-device"));
+}
+
+/// Without the retirement, the other renewal of the test above does not happen, so no payment can be reversed.
+#[test]
+fn signer_of_a_cut_gets_no_other_renewal_after_a_second_unretired_move() {
+    let mut network = sign_cut_on_founder_only(false);
+    network.replace_device(0, network.copy_store(0));
+    network.assert_renewal_refused(1);
+    assert_eq!([0, 1, 2].map(|index| network.count_renewals(index)), [0; 3]);
 }
 
 #[test]
