@@ -203,6 +203,13 @@ fn describe_retention(status: &Status) -> String {
     format!("Pending: this device is asleep but still a voter, because {cause}. {effect} until `huddle wake`.")
 }
 
+async fn wait_for_refresh(client: &huddle_api::GroupClient) -> huddle_api::Result<()> {
+    while client.get_balance().await?.is_refreshing {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
 pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     let group = context.connect_group().await?;
     if group.status.is_visit {
@@ -211,15 +218,19 @@ pub async fn end_sleep(context: &Context, wait: WaitOptions) -> Result<()> {
     group.client.wake().await?;
     let mut unconfirmed_status = None;
     let wait_until_awake = async {
-        while group.client.get_balance().await?.is_refreshing {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        wait_for_refresh(&group.client).await?;
         let has_ended = |status: &Status| matches!(status.phase, Phase::Left | Phase::JoinWithdrawn | Phase::Dissolved);
         // Only a wake from `Asleep` starts a new proof of being current. Any other node keeps its phase out of range.
         let mut has_caught_up = group.status.phase == Phase::Asleep;
         let mut wait_ms = None;
         loop {
             let status = group.client.wait_for_status(|status| status.is_participating() || has_ended(status)).await?;
+            // Only a wake in the phase `Left` fetches the entries since the leave.
+            if status.phase == Phase::Left && group.status.phase != Phase::Left {
+                group.client.wake().await?;
+                wait_for_refresh(&group.client).await?;
+                return group.client.wait_for_status(has_ended).await;
+            }
             if has_caught_up || has_ended(&status) {
                 return Ok(status);
             }

@@ -151,6 +151,20 @@ async fn wake_of_a_running_node_succeeds_only_with_a_quorum() {
     assert_eq!(ben.run_text(&["wake"]).await.trim(), "Awake and caught up.");
 }
 
+/// Bug 3540. The others go while the leaver, whose account is closed, hands over its log.
+#[tokio::test]
+async fn wake_during_a_leave_succeeds_only_if_a_member_answers() {
+    let network = Network::start_with_radio_options(&["--latency-ms=200", "--loss=0"]).await;
+    let [ann, ben, cy, dee, eve] = network.form_group(["Ann", "Ben", "Cy", "Dee", "Eve"]).await;
+    eve.connect_group().await.leave().await.unwrap();
+    eve.wait_for_status(|status| !status.voters.contains(&status.key)).await;
+    for mut phone in [ann, ben, cy, dee] {
+        phone.process.kill().await.unwrap();
+    }
+    let text = eve.run_command(&["wake", "--timeout", "85"]).await.expect_text(4);
+    assert!(text.starts_with("Pending: this device has left"), "{text}");
+}
+
 #[tokio::test]
 async fn wake_succeeds_if_a_round_trip_exceeds_the_default_barrier_timeout() {
     let network = Network::start_with_radio_options(&["--latency-ms=1600", "--loss=0"]).await;
