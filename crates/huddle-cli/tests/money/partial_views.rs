@@ -161,6 +161,8 @@ async fn wake_during_a_leave_succeeds_only_if_a_member_answers() {
     for mut phone in [ann, ben, cy, dee] {
         phone.process.kill().await.unwrap();
     }
+    // The handover ends about a minute later, and the command must outlast it.
+    tokio::time::sleep(std::time::Duration::from_secs(45)).await;
     let text = eve.run_command(&["wake", "--timeout", "85"]).await.expect_text(4);
     assert!(text.starts_with("Pending: this device has left"), "{text}");
 }

@@ -133,9 +133,10 @@ impl Membership {
     }
 
     /// Starts fetching the entries since the leave, and returns true, if this node has left and is not fetching them.
+    /// A running fetch gets a new timeout.
     pub fn start_refresh(&mut self, now: Instant) -> bool {
         let is_due = self.phase == Phase::Left && self.refresh_deadline.is_none();
-        if is_due {
+        if self.phase == Phase::Left {
             (self.refresh_deadline, self.is_refreshed) = (Some(now + REFRESH_TIMEOUT), true);
         }
         is_due

@@ -97,7 +97,9 @@ impl Membership {
             return false;
         }
         let node = context.node();
+        // The closing certificate follows a `Dissolve`.
         let is_complete = !may_have_vote
+            && !node.ledger.is_dissolved()
             && node.status.is_current
             && !self.is_refresh_unattested(node)
             && is_log_reported(node)

@@ -244,6 +244,20 @@ fn member_that_has_left_is_not_current_after_a_wake_beside_a_lagging_neighbor() 
     assert_eq!(network.devices[4].engine.list_members()[1].balance, 5);
 }
 
+/// Bug 3541. The fetch begins after the `Dissolve`, and before the closing certificate.
+#[test]
+fn member_that_has_left_fetches_until_a_dissolved_group_has_closed() {
+    let mut network = Network::form_group(5);
+    complete_leave(&mut network, 4);
+    network.run_for(Duration::from_secs(10));
+    let id: huddle_engine::SubmissionId = "close".parse().unwrap();
+    network.devices[0].engine.submit(network.now, id.clone(), huddle_engine::Request::Dissolve {}).unwrap();
+    network.wait_until(0, |engine| engine.get_submission(&id).unwrap().position.is_some());
+    network.devices[4].engine.wake(network.now).unwrap();
+    network.run_with_filter(Duration::from_secs(4), |sender, receiver| matches!((sender, receiver), (0, 4) | (4, 0)));
+    network.wait_for_phase(4, Phase::Dissolved);
+}
+
 #[test]
 fn member_that_has_left_shows_dissolved_only_with_the_last_entries() {
     let mut network = Network::form_group(2);
