@@ -315,7 +315,7 @@ impl Engine {
     /// statement. If no checkpoint covers the entry yet, it also requests one, which makes a later receipt shorter.
     pub fn export_receipt(&mut self, now: Instant, position: Position) -> Result<String> {
         self.begin_call(now);
-        let record = self.node().get_final_record(position)?;
+        let record = self.node().get_final_record(position).map_err(|error| self.reader().classify_gap_error(error))?;
         self.request_checkpoint(position);
         self.export_durable_state(|builder| builder.build_receipt(position, record))
     }

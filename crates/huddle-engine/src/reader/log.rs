@@ -16,7 +16,8 @@ impl GroupReader<'_> {
     pub fn get_log_head_at(&self, length: u64) -> Result<LogHead> {
         let root =
             if length <= self.node.status.reported_length { self.node.store.compute_log_root(length)? } else { None };
-        Ok(LogHead { length, root: root.ok_or(Error::LogUnavailable { position: length.saturating_sub(1) })? })
+        let root = root.ok_or(Error::LogUnavailable { position: length.saturating_sub(1) });
+        Ok(LogHead { length, root: root.map_err(|error| self.classify_gap_error(error))? })
     }
 
     pub fn read_log(&self, query: PageQuery) -> Result<EntryPage> {
@@ -87,6 +88,16 @@ impl GroupReader<'_> {
                 || entry.account.as_ref().is_some_and(|account| account.key == Some(self.node.key))
         });
         Ok(page)
+    }
+
+    /// Replaces `error` if it asks for a retry of a discarded entry.
+    pub fn classify_gap_error(&self, error: Error) -> Error {
+        match error {
+            Error::LogUnavailable { position } if position < self.node.status.reported_length => {
+                self.create_gap_error(position)
+            }
+            error => error,
+        }
     }
 
     pub fn create_gap_error(&self, position: Position) -> Error {

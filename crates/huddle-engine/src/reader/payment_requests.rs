@@ -86,7 +86,7 @@ impl GroupReader<'_> {
     }
 
     pub fn get_payment_request(&self, position: Position) -> Result<PaymentRequestView> {
-        let record = self.node.get_final_record(position)?;
+        let record = self.node.get_final_record(position).map_err(|error| self.classify_gap_error(error))?;
         let (payee, request) = (record.as_entry().filter(|entry| entry.rejection.is_none()))
             .and_then(|entry| Some((entry.account, entry.operation.as_request()?)))
             .ok_or_else(|| Error::for_parameter("position")(format!("entry {position} is not a payment request")))?;

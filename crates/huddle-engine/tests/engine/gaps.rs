@@ -211,6 +211,11 @@ fn discarded_entries_are_missing_until_a_rejoin_fetches_them() {
     assert!(status.missing_entry_count >= 128, "missing_entry_count is {}", status.missing_entry_count);
     assert_eq!(list_positions(engine, Engine::read_log, false).1.unwrap().get_class(), ErrorClass::Conflict);
     assert!(list_positions(engine, Engine::read_history, true).1.is_none());
+    // Bug 3542.
+    let position = engine.find_log_gap().unwrap() + 70;
+    assert_eq!(engine.get_payment_request(position).unwrap_err().get_class(), ErrorClass::Conflict);
+    assert_eq!(engine.get_log_head_at(position).unwrap_err().get_class(), ErrorClass::Conflict);
+    assert_eq!(engine.export_receipt(network.now, position).unwrap_err().get_class(), ErrorClass::Conflict);
 
     let admission = huddle_types::Admission::from_invite(&status.group_id, &status.key, &invite.secret.unwrap());
     engine.rejoin(network.now, "", admission).unwrap();
