@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use huddle_engine::Phase;
+use huddle_engine::{Phase, Request};
 use huddle_node::PurchaseOptions;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::TIMEOUT;
 use super::rosters::{KITTY, create_kitty};
-use super::shop::{NEW_ID, STANDBY, Shop};
+use super::shop::{NEW_ID, STALL, STANDBY, Shop, TILL};
 use crate::actions::membership::join_group_as;
 use crate::disk;
+use crate::disk_fault::DiskFault;
 
 /// Crashes user 0 of two at its sync number `countdown` during a payment, and then wipes user 1. Returns whether both vote again.
 fn recover_from_crash_and_wipe(seed: u64, countdown: u32) -> bool {
@@ -52,4 +53,26 @@ fn seller_that_is_killed_just_after_it_has_created_a_price_code_marks_the_late_s
     shop.world.start_device(device, None);
     shop.advance_seconds(10);
     assert_eq!(shop.list_flagged_sales(STANDBY).len(), 1);
+}
+
+/// Bug 3426.
+#[test]
+fn draw_that_a_crash_kept_from_a_dissolved_stall_returns_once() {
+    for delay_ms in (0..400).step_by(20) {
+        let mut shop = Shop::open(4, &[5000]);
+        let device = shop.world.users[shop.customer].device;
+        shop.advance_seconds(5);
+        shop.world.submit_request(TILL, STALL, "close", Request::Dissolve {});
+        shop.world.advance_time(Duration::from_millis(delay_ms));
+        shop.start_purchase(&shop.get_ledger_code(), "order", 900, NEW_ID).unwrap();
+        shop.world.set_disk_fault(device, Some(DiskFault::SlowSyncs(Duration::from_secs(2))));
+        shop.advance_seconds(1);
+        shop.world.stop_device(device);
+        shop.world.set_disk_fault(device, None);
+        shop.advance_seconds(5);
+        shop.world.start_device(device, None);
+        shop.advance_seconds(30);
+        let paid_amount = 900 * shop.list_sales(900).len() as u64;
+        assert_eq!(shop.sum_ticket_values() + paid_amount, 5000, "delay_ms {delay_ms}");
+    }
 }
