@@ -14,3 +14,14 @@ The limit's test, `key_without_an_account_reads_join_rejected_only_if_no_join_of
 
 Checked by the referee, a model: the code matches, but this is a cost of the design and not an impossibility. If each `Join` had a deadline in block time, the new store could report
 `join_rejected` once its ledger had passed the latest one. That changes the ledger and delays every refusal, and the present answer loses nothing. This fix was not built.
+
+**Fixes without a ledger rule.** All were argued from the code, and none was built.
+
+| Idea | Why it fails |
+| --- | --- |
+| Wait until every voter has attested, not a quorum | One absent voter would keep every refused newcomer in `joining`. A member without a vote can hold the `Join` too. |
+| Have the refused `Join` ordered, as a fence | A key without an account has no nonce, so a rejected `Join` excludes no other. |
+| Keep the lost store's invite in the state directory, and send that `Join` again | It covers only a wipe on the same device. The test's store has lost that directory too. |
+| Keep listening after `join_rejected`, and continue if the account opens | The answer was still given, and a refused phone could never turn its radio off. |
+
+The new store cannot tell a history in which an isolated member holds a valid `Join` from one in which none exists. So it must either never refuse, or sometimes refuse too early.

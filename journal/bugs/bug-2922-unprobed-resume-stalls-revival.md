@@ -13,6 +13,14 @@
   | Always probe | 160 to 440 ms | 440 to 640 ms |
 
   Both alternatives delay the vote, so neither was kept.
-- **Not tried.** The returning voters could withhold their signatures while those whom they hear are no quorum of the next roster. The group would then order without checkpoints.
-  A voter cannot hear a member that waits for its vote, so that would also block groups which now recover. It needs a ledger rule that cancels a pending checkpoint.
+- **Failed attempt.** A voter withheld its signature of a checkpoint that adds voters while it missed one, and those whom it heard were no quorum of the next roster. The prototype ran
+  with delays of 160, 230, 300, 370 and 440 ms:
+
+  | Present at the end | Now | With the prototype |
+  | --- | --- | --- |
+  | The four | All five cases stall. | Three stall. In the other two payments are final, and the idle group makes about 810 blocks per minute with no checkpoint. |
+  | The four and the sixth | The sixth votes in all five, and the group falls idle. | In three the sixth gets no vote, and the idle group makes 790 to 830 blocks per minute with no checkpoint. |
+
+  A signature that was given before the outage cannot be withdrawn, and a voter cannot hear a member that waits for its vote. A pending checkpoint also blocks every later one, so
+  the journal grows without bound and nobody can join or leave. A fix needs a ledger rule that cancels a pending checkpoint.
 - **Test.** Expected to fail: `member_that_wakes_as_the_quorum_is_lost_gets_no_vote`. The group continues once the payer or the sixth returns.

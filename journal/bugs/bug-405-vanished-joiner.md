@@ -22,6 +22,10 @@ A roster of one or two depends on the joiners that it adds, and no rule avoids t
 no quorum of any larger roster. Undoing the addition would confirm entries without two-thirds of an epoch's voters. It is the limit that up to three voters must
 all be present.
 
+Two more ways were argued from the code, and neither was built. Withholding the checkpoint's signature until the joiner is heard again fails as in
+[bug 2922](bug-2922-unprobed-resume-stalls-revival.md), where it was measured: the joiner can vanish just after the signature. Letting the founder vote alone until four members are
+present, as a stall's till does, removes the stall. But one phone would then make payments final in a kitty of two or three, which the promise of two-thirds forbids.
+
 ## Tests
 
 `roster_changes.rs` in huddle-ledger, with an expected failure for the open case. In huddle-engine,
