@@ -2,7 +2,7 @@
 
 use huddle_engine::{Phase, Request, ScannedCode, Status, SubmissionId, SubmissionState};
 use huddle_node::{Group, PurchaseOptions};
-use huddle_types::PublicKey;
+use huddle_types::{CustomerCode, PaymentCode, Price, PublicKey};
 use rand::RngExt;
 
 use super::{membership, stalls, tickets};
@@ -176,6 +176,18 @@ fn add_submission(world: &mut World, user: UserId, group: GroupIndex, id: Submis
     index
 }
 
+/// Returns the code of the stall `group` that `user` scans for `request`. It has a price if the reference is a price code's.
+fn build_code(world: &World, user: UserId, group: GroupIndex, request: &Request) -> Option<ScannedCode> {
+    let Request::Purchase { amount, reference, .. } = request else { return None };
+    let build_price =
+        || Price { amount: *amount, reference: reference.parse().expect("the reference is a valid memo") };
+    let (price, stall) = (Price::is_reference(reference).then(build_price), &world.groups[group]);
+    Some(match world.users[user].is_light {
+        true => ScannedCode::Customer(CustomerCode { price, ..stall.customer_code.clone()? }),
+        false => ScannedCode::Member(PaymentCode { invite: stall.stall_code.clone()?, price }),
+    })
+}
+
 fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option<()> {
     let submission = &mut world.history.submissions[index];
     submission.answers.entry(group).or_default();
@@ -192,14 +204,12 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
         request => ("submit", format!("{request:?}")),
     };
     let arguments = format!("{id} in {}: {details}", world.format_group(group));
-    let code: Option<ScannedCode> = match world.users[user].is_light {
-        true => world.groups[group].customer_code.clone().map(Into::into),
-        false => world.groups[group].stall_code.clone().map(Into::into),
-    };
+    let code = build_code(world, user, group, &request);
     let is_further_order = world.users[user].is_light && world.rng.random_bool(0.3);
     let result = world.call_node(device, name, arguments, |node| match (request, code) {
         (Request::Purchase { amount, reference, ticket, timeout_s, .. }, Some(code)) => {
             let options = PurchaseOptions { ticket, timeout_s, is_new_id, is_further_order };
+            let reference = if code.get_price().is_some() { String::new() } else { reference };
             node.pay_code(&code, &format!("user{user}"), id, amount, reference, options)
         }
         (request, _) => node.get_group(group_id)?.submit(id, request),
