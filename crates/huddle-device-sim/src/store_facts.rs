@@ -60,7 +60,13 @@ impl StoreFacts {
 
     /// Records that `device` of `user` shows `status`. `is_only_device` says that no other device of that user is on.
     pub fn record_status(&mut self, user: UserId, device: DeviceId, is_only_device: bool, status: &Status) {
-        if status.phase == Phase::Voting {
+        // The `Resume` of a second device can be ordered after that has stopped, while this one still votes under the old id.
+        if self.is_affected(user) && status.store_notice.as_ref().is_some_and(|notice| notice.code == "store_replaced")
+        {
+            self.unrecovered_users.insert(user);
+        }
+        let is_voting = status.phase == Phase::Voting && (status.store_notice.is_none() || self.is_intact(user));
+        if is_voting {
             let holder =
                 VoteHolder { device, weight: HOLDER_WEIGHT, log_length: status.log_head.length, is_in_renewal: false };
             self.vote_holders.insert(user, holder);
@@ -69,7 +75,7 @@ impl StoreFacts {
             holder.is_in_renewal |= status.store_notice.is_some() && !self.unrecovered_users.is_empty();
         }
         let has_no_vote = status.is_current && !status.voters.contains(&status.key);
-        if is_only_device && (status.phase == Phase::Voting || has_no_vote) {
+        if is_only_device && (is_voting || has_no_vote) {
             self.unrecovered_users.remove(&user);
         }
     }
