@@ -81,3 +81,24 @@ fn customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores()
         );
     }
 }
+
+/// Bug 491. Two of four voters hear the others only through a customer, and the group is idle before each transfer.
+#[test]
+fn idle_voters_behind_a_customer_order_a_transfer_within_seconds() {
+    let mut latencies = Vec::new();
+    for seed in 1..=24 {
+        let mut group = TestGroup::form_stall(4, 1, 0.0, seed);
+        (0..3).for_each(|_| group.assert_payment_within(10.0, 4));
+        group.set_line_positions(vec![0, 0, 2, 2, 1]);
+        for index in 0..5 {
+            let submitted_at = group.0.get_time();
+            group.submit_transfer(0, &format!("transfer-{index}"), 1, 1).unwrap();
+            group.wait_until(70.0, |group| group.get_status(0).pending_count == 0);
+            latencies.push(group.0.get_time() - submitted_at);
+            group.run_for(10.0);
+        }
+    }
+    latencies.sort_unstable();
+    let [p50, p90] = [50, 90].map(|percentile| latencies[latencies.len() * percentile / 100]);
+    assert!(p50 < Duration::from_secs(7) && p90 < Duration::from_secs(14), "p50 is {p50:?}, and p90 {p90:?}");
+}

@@ -124,11 +124,11 @@ fn measure_idle_transfer_latency(neighbors: &[usize]) -> Duration {
     network.now - submitted_at
 }
 
+/// Bug 491.
 #[test]
-#[should_panic(expected = "bug 491")]
 fn voters_connected_only_by_a_customer_order_a_transfer_within_five_seconds() {
     const MAX_LATENCY: Duration = Duration::from_secs(5);
     assert!(measure_idle_transfer_latency(&[0, 1, 3]) < MAX_LATENCY);
     let latency = measure_idle_transfer_latency(&[3]);
-    assert!(latency < MAX_LATENCY, "bug 491: the transfer took {latency:?}");
+    assert!(latency < MAX_LATENCY, "the transfer took {latency:?}");
 }
