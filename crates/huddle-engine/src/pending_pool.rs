@@ -48,6 +48,8 @@ const RUNS: Table<[u8; 12], (AccountId, SignedEntries)> = Table::new("engine.pen
 const MAX_ENTRY_COUNT: Nonce = 64;
 /// The most runs of one account that this node accepts from its neighbors: four whole chains of one entry per run.
 const MAX_RUN_COUNT: usize = 4 * MAX_ENTRY_COUNT as usize;
+/// A summary names the chains of this many accounts. With those of 80 it would be four times as long.
+const MAX_LEAF_ACCOUNT_COUNT: usize = 8;
 /// A run or a message grows to this size, which keeps it to one datagram on most links.
 const MAX_BATCH_BYTES: usize = 1000;
 /// A phone that wakes finds out about the missing quorum after this long, and so waits no longer for a summary.
@@ -69,7 +71,7 @@ type RunKey = (AccountId, ChainHead);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PendingMessage {
     /// For each member's account, the nonce after its last entry that the sender knows, final or not. Further rows name the
-    /// end of each chain that is not final.
+    /// ends of some accounts' pending chains.
     Summary(Vec<(AccountId, Nonce)>),
     /// Runs that a summary lacked.
     Runs(Vec<SignedEntries>),
@@ -351,7 +353,7 @@ impl PendingPool {
                 let tree = self.build_tree(account);
                 is_equal &= leaves.iter().all(|&leaf| tree.contains_head(leaf));
             }
-            if account.key == *own_key {
+            if account.key == *own_key && (!leaves.is_empty() || end <= account.next_nonce) {
                 self.own_neighbor_leaves = leaves;
             }
         }
@@ -406,7 +408,7 @@ impl PendingPool {
         self.reply_at.take_if(|_| self.requested.is_empty() && !self.is_behind);
         let message = if is_summary_due {
             (self.summary_at, self.has_neighbor) = (now + SUMMARY_INTERVAL, false);
-            PendingMessage::Summary(self.list_summary_rows(iter_members(ledger)))
+            PendingMessage::Summary(self.list_summary_rows(now, iter_members(ledger)))
         } else {
             PendingMessage::Runs(Some(runs).filter(|runs| !runs.is_empty())?)
         };
@@ -414,13 +416,19 @@ impl PendingPool {
         Some(message)
     }
 
-    fn list_summary_rows<'a>(&self, accounts: impl Iterator<Item = &'a Account>) -> Vec<(AccountId, Nonce)> {
-        let mut rows = Vec::new();
-        for account in accounts {
-            rows.push((account.id, self.get_end_nonce(account)));
-            rows.extend(
-                self.build_tree(account).list_leaves().into_iter().map(|leaf| encode_leaf_row(account.id, leaf)),
-            );
+    /// Lists the end nonce of each of `accounts`, and the leaves of some of those with runs. Which ones changes with `now`.
+    fn list_summary_rows<'a>(
+        &self,
+        now: Instant,
+        accounts: impl Iterator<Item = &'a Account>,
+    ) -> Vec<(AccountId, Nonce)> {
+        let mut accounts = Vec::from_iter(accounts);
+        let mut rows = Vec::from_iter(accounts.iter().map(|account| (account.id, self.get_end_nonce(account))));
+        accounts.retain(|account| self.get_end_nonce(account) > account.next_nonce);
+        accounts.sort_by_cached_key(|account| Hash::compute("huddle/pending-leaves", &(account.id, now)));
+        for account in accounts.into_iter().take(MAX_LEAF_ACCOUNT_COUNT) {
+            let leaves = self.build_tree(account).list_leaves();
+            rows.extend(leaves.into_iter().map(|leaf| encode_leaf_row(account.id, leaf)));
         }
         rows
     }

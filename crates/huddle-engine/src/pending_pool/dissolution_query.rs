@@ -63,7 +63,8 @@ impl PendingPool {
             query.unanswered_count += 1;
             query.next_time = context.now + MAX_REPLY_DELAY + round_trip;
             self.prune_runs(context.ledger);
-            let rows = self.list_summary_rows(iter_members(context.ledger).filter(|account| !is_present(account)));
+            let rows = self
+                .list_summary_rows(context.now, iter_members(context.ledger).filter(|account| !is_present(account)));
             let summary = PendingMessage::Summary([rows, vec![QUERY_MARKER]].concat());
             context.send_message(Recipient::Neighbors, Message::Pending(summary));
         }
