@@ -352,6 +352,30 @@ fn link_that_follows_a_signed_leave_reaches_the_earlier_group() {
     }
 }
 
+/// Bug 3561. Ben has as many open expenses as one member may have. With `is_everybody_full`, so has every other member.
+#[test]
+fn link_of_a_member_with_a_full_book_is_signed_once_and_reaches_the_others() {
+    for is_everybody_full in [false, true] {
+        let mut world = form_kitty(3);
+        for author in [ANN, BEN, CLEO].into_iter().filter(|&user| is_everybody_full || user == BEN) {
+            for index in 0..256 {
+                world.submit_split(author, KITTY, &format!("meal{index}"), 3, &[ANN, BEN, CLEO]);
+                world.advance_time(Duration::from_millis(100));
+            }
+        }
+        world.advance_time(EXCHANGE_TIME);
+        let continuation = world.continue_kitty(BEN, KITTY);
+        world.advance_time(EXCHANGE_TIME);
+        let get_log_length = |world: &World| world.run_on_group(CLEO, KITTY, Group::get_status).log_head.length;
+        let log_length = get_log_length(&world);
+        world.advance_time(EXCHANGE_TIME);
+        assert_eq!(get_log_length(&world), log_length);
+        let missing_ids = Vec::from_iter(world.read_debts(CLEO, KITTY).missing_groups.iter().map(|each| each.group_id));
+        assert_eq!(missing_ids, [world.groups[continuation].id]);
+        assert!(is_everybody_full || world.sum_statements(&[(CLEO, KITTY)]).is_provisional);
+    }
+}
+
 /// Bug 3460. Cleo holds Ben's link, and the others dissolve the kitty without both.
 #[test]
 fn holder_of_a_link_that_a_dissolution_has_overtaken_has_no_final_sum() {
