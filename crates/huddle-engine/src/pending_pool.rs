@@ -115,6 +115,7 @@ pub(crate) struct PendingPool {
     /// When this node, which cannot order items, next sends its runs to the voters.
     offer_at: Option<Instant>,
     pub known_entries: KnownEntries,
+    are_loaded_runs_known: bool,
     pub dissolution: DissolutionNotice,
     dissolution_query: DissolutionQuery,
     pub restore_query: RestoreQuery,

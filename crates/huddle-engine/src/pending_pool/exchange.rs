@@ -10,7 +10,7 @@ use huddle_store::Result as StoreResult;
 use huddle_types::{AccountId, Medium, Nonce};
 
 use super::own_runs::may_have_competing_chain;
-use super::{PendingPool, QuorumState, compute_byte_interval};
+use super::{PendingPool, QuorumState, can_execute_at, compute_byte_interval};
 use crate::context::{Context, Effect};
 use crate::message::{Message, PendingMessage};
 use crate::node_view::NodeView;
@@ -87,8 +87,20 @@ impl PendingPool {
         }
     }
 
+    /// Makes the entries in the other members' runs known, which release 0.5.0 stored without them.
+    fn add_loaded_runs(&mut self, node: NodeView) {
+        for (&(id, _), run) in self.runs.iter().filter(|(_, run)| run.key != node.key) {
+            let Some(account) = node.ledger.get_account(id) else { continue };
+            let parent = self.iter_heads(account).find(|&head| can_execute_at(head, &run.entries));
+            parent.inspect(|&head| self.known_entries.add_run(node.ledger, account, head, &run.entries));
+        }
+    }
+
     /// Forgets the known entries that have a result now.
     pub fn update_known_entries(&mut self, context: &mut Context) -> StoreResult<()> {
+        if !std::mem::replace(&mut self.are_loaded_runs_known, true) {
+            self.add_loaded_runs(context.node());
+        }
         if !self.known_entries.is_idle() {
             self.known_entries.remove_ordered_entries(context.ledger, context.store)?;
             self.save_entries(context);

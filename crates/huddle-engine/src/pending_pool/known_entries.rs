@@ -26,6 +26,9 @@ const MAX_ENTRY_COUNT_PER_ACCOUNT: usize = 256;
 /// The records that one read of the log returns. A restart reads fewer than this many again.
 const PAGE_LENGTH: u64 = 1024;
 
+/// The nonce of an own link that this node could not sign yet.
+const UNSIGNED_NONCE: Nonce = Nonce::MAX;
+
 /// An entry's account and tag. A link has the start of its group's id in place of a tag.
 type EntryKey = (AccountId, EntryTag);
 
@@ -37,6 +40,8 @@ pub(crate) struct KnownEntry {
     conditions: Vec<Condition>,
     /// Whether the pool has had a signed run of it. Otherwise only its author can have it ordered.
     is_signed: bool,
+    /// Whether its account has been closed since. Views have then told its author to settle it, so it is never signed again.
+    has_outlived_account: bool,
     /// The log has no result of it below this position.
     searched_length: Position,
 }
@@ -98,6 +103,7 @@ impl KnownEntry {
         match account {
             _ if self.searched_length < ledger.log().length() && !is_nonce_free => Omission::LogUnavailable,
             _ if ledger.is_dissolved() => Omission::Rejected(Rejection::Dissolved),
+            _ if self.has_outlived_account => Omission::Rejected(Rejection::SenderClosed),
             Some(account) if !account.is_open() => Omission::Rejected(Rejection::SenderClosed),
             Some(_) if self.is_signed || !is_nonce_free => Omission::Displaced,
             _ => Omission::AwaitsAuthor,
@@ -145,6 +151,7 @@ impl KnownEntries {
                 operation: operation.clone(),
                 conditions: run.iter_conditions(nonce).copied().collect(),
                 is_signed: true,
+                has_outlived_account: false,
                 searched_length: ledger.log().length(),
             };
             self.insert_entry(ledger, account.id, tag, entry);
@@ -159,6 +166,7 @@ impl KnownEntries {
             operation: record.operation.clone(),
             conditions: Vec::new(),
             is_signed: false,
+            has_outlived_account: false,
             searched_length: ledger.log().length(),
         };
         self.insert_entry(ledger, record.account, record.tag, entry);
@@ -175,6 +183,26 @@ impl KnownEntries {
         }
     }
 
+    /// Adds `operation` if it is a link, which `account` must sign before any `Leave` or `Dissolve` and cannot sign now.
+    pub fn add_unsigned_link(&mut self, ledger: &Ledger, account: &Account, operation: Operation) {
+        if find_link(&operation).is_some() {
+            let record = EntryRecord {
+                account: account.id,
+                nonce: UNSIGNED_NONCE,
+                tag: EntryTag::NONE,
+                operation,
+                rejection: None,
+            };
+            self.add_record(ledger, account.key, &record);
+        }
+    }
+
+    /// Returns whether a member has signed a link to `group` that the ledger lacks.
+    pub fn has_signed_link(&self, group: GroupId) -> bool {
+        let mut entries = self.entries.values().filter(|entry| entry.nonce != UNSIGNED_NONCE);
+        entries.any(|entry| find_link(&entry.operation).is_some_and(|(linked, _)| linked == group))
+    }
+
     /// Records that the log has an entry of `account` with `tag`.
     pub fn remove_entry(&mut self, account: AccountId, tag: EntryTag) {
         self.changed.extend(self.entries.remove_entry(&(account, tag)).map(|(key, _)| key));
@@ -189,6 +217,10 @@ impl KnownEntries {
         }
         let is_linked = |entry: &KnownEntry| find_link(&entry.operation).is_some_and(|(id, _)| ledger.has_link(&id));
         self.changed.extend(self.entries.extract_if(.., |_, entry| is_linked(entry)).map(|(key, _)| key));
+        for (&key @ (id, _), entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.has_outlived_account) {
+            entry.has_outlived_account = ledger.get_account(id).is_some_and(|account| !account.is_open());
+            self.changed.extend(entry.has_outlived_account.then_some(key));
+        }
         let mut min_start = 0;
         while let Some(start) = (self.entries.values().map(|entry| entry.searched_length))
             .filter(|length| (min_start..log_length).contains(length))
@@ -244,10 +276,12 @@ impl KnownEntries {
         })
     }
 
-    /// Lists, as links of `own_key`, those that `ledger` lacks and whose senders are closed or have consumed their nonces.
+    /// Lists, as links of `own_key`, those that `ledger` lacks and that are unsigned, or whose senders are closed or have consumed
+    /// their nonces.
     pub fn list_orphaned_links(&self, ledger: &Ledger, own_key: PublicKey) -> Vec<Operation> {
         let is_orphaned = |&(&(id, _), entry): &(&EntryKey, &KnownEntry)| {
-            ledger.get_account(id).is_none_or(|account| !account.is_open() || account.next_nonce > entry.nonce)
+            entry.nonce == UNSIGNED_NONCE
+                || ledger.get_account(id).is_none_or(|account| !account.is_open() || account.next_nonce > entry.nonce)
         };
         let links = self.entries.iter().filter(is_orphaned).filter_map(|(_, entry)| find_link(&entry.operation));
         let links = links.filter(|(group, _)| !ledger.has_link(group));
@@ -269,7 +303,7 @@ impl KnownEntries {
         let mut entries = Vec::from_iter(own_entries.map(|(&(_, tag), entry)| (tag, entry)));
         if !entries.is_empty() {
             let known_tags = outbox.list_tags();
-            entries.retain(|(tag, _)| !known_tags.contains(tag));
+            entries.retain(|(tag, entry)| !entry.has_outlived_account && !known_tags.contains(tag));
         }
         entries.sort_by_key(|(_, entry)| entry.nonce);
         entries

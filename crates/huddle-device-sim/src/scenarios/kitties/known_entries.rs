@@ -376,6 +376,26 @@ fn link_of_a_member_with_a_full_book_is_signed_once_and_reaches_the_others() {
     }
 }
 
+/// Bug 3562.
+#[test]
+fn link_of_a_member_that_continues_while_asleep_precedes_its_leave_or_dissolution() {
+    for is_leave in [true, false] {
+        let mut world = form_kitty(5);
+        world.run_on_group(ANN, KITTY, |group| group.update(Engine::sleep));
+        world.advance_time(TIMEOUT);
+        let continuation = world.continue_kitty(ANN, KITTY);
+        world.advance_time(EXCHANGE_TIME);
+        match is_leave {
+            true => world.run_on_group(ANN, KITTY, Group::leave),
+            false => world.submit_request(ANN, KITTY, "close", Request::Dissolve {}),
+        }
+        world.run_on_group(ANN, KITTY, Group::wake);
+        world.advance_time(TIMEOUT);
+        let missing_groups = world.sum_statements(&[(CLEO, KITTY)]).missing_groups;
+        assert_eq!(Vec::from_iter(missing_groups.iter().map(|each| each.group_id)), [world.groups[continuation].id]);
+    }
+}
+
 /// Bug 3460. Cleo holds Ben's link, and the others dissolve the kitty without both.
 #[test]
 fn holder_of_a_link_that_a_dissolution_has_overtaken_has_no_final_sum() {
