@@ -5,6 +5,7 @@ mod congestion;
 mod dishonest;
 mod network;
 mod relays;
+mod returns;
 mod unicast;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
