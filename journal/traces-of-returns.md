@@ -75,5 +75,5 @@ With R and T, seed 12 of `crowded_channel` had a p99 of 4.4, and 6 s of `flood` 
 
 ## Next
 
-Trace why members do not follow an installed checkpoint at this loss, and try R with half the limit. Charge offers only their airtime. Let a member adopt the sender of its symbols
+[A later trace](returns-on-a-fast-channel.md) found why members did not follow an installed checkpoint, and made R needless. Charge offers only their airtime. Let a member adopt the sender of its symbols
 as its server: one lost three offers in a row, named two other servers, and so gave up a blob of which it held 36 symbols of about 40.

@@ -9,9 +9,11 @@
   2. Beside other groups, up to eight servers divide that guarantee. Slow streams make attempts fail, and each failure adds a server.
   3. An offer of 33 bytes is charged as much as a symbol. In the end the first server sent 2 symbols and 8 offers per second.
   4. [Bug 3241](bug-3241-longest-order-waits-behind-new-ones.md) starves the first returners.
-  5. With a faster stream, 86 of 145 installed checkpoints were replaced before their member was level. The share did not rise with the checkpoint's age. That was not traced.
+  5. With a faster stream, 86 of 145 installed checkpoints were replaced before their member was level. The cause was [bug 3400](bug-3400-unknown-epoch-resets-the-decoder.md).
 - **Failed attempts.** They are in [the traces of returns](../traces-of-returns.md#a-faster-stream-on-a-fast-channel).
-- **Status.** Open. `paused_members_catch_up_within_4_s_on_a_fast_lossy_channel` is expected to fail. It runs this scenario:
+- **Partial fix.** Turns are charged only their airtime, and are 3 ms apart while a member syncs. Symbols keep 800 bytes on a fast channel, and a member that answers a query is no server.
+  [The measurements](../returns-on-a-fast-channel.md) show the slowest arrival at about half its time. `snapshot_crosses_a_fast_contended_channel_beside_the_turns_of_a_full_group` takes 0.43 s, and 0.99 s without the fix.
+- **Status.** Open, because the slowest arrival still exceeds 4 s. `paused_members_catch_up_within_4_s_on_a_fast_lossy_channel` is expected to fail. It runs this scenario:
 
 ```toml
 name = "fast_channel_pauses"
