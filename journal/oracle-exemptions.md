@@ -15,13 +15,13 @@ that record. What a device says can only narrow it.**
 | --- | --- | --- |
 | `convergence`, a stopped group | Any store loss, and either a notice or more lost stores than any renewal replaces | The documented table refuses the weights of a held or pending roster, **and** a device says so |
 | A dissolution with a gap | Always | Only after a store loss |
-| Missing entries | After any store loss | Up to the last position that no member holds |
+| Missing entries | After any store loss | Up to the last position that no device holds |
 | A wait for history | If any position is lost | If the account's own store was lost, and a lost position may be its own |
 | A dissolved group | Only pending submissions were checked. A voter that had ever lost a store gave no share. | Each member must learn of it. A voter that has recovered its vote counts. |
 | `settlement` | Every exit status 3, and every refusal of `reissue` | Each reason must name evidence that the files lack. If they hold every payment, the takings must be exact. |
 | `late_sales` | Lateness was not checked | True time decides, unless a clock stepped or a store was lost |
 | `debts` | Each view with a provisional or undetermined entry | After the healing, only with a store loss, or a group that the device does not hold |
-| `receipts` | Also any error in listing them | Only a disk's fault. The exemption for another device's request rests on the frames, and now covers a move too. |
+| `receipts` | Also any error in listing them | Only a disk's fault. The exemption for another device's request rests on the frames, and now also covers a retired device that runs again and signs (seed 510012916). |
 
 ## Counts
 

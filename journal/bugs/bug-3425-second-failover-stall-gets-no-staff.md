@@ -5,4 +5,4 @@
 - **Symptom.** The till never joined the second one, so the standby held the only copy of its sales.
 - **Cause.** The invites to all failover stalls of one origin shared a timer, which the first stall's invites restarted.
 - **Fix.** Each expiry of that timer sends the invites to all of them.
-- **Test.** `till_of_two_failover_stalls_invites_the_staff_to_both`, which runs that seed.
+- **Test.** `till_of_two_failover_stalls_invites_the_staff_to_both`.

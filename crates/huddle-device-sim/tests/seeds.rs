@@ -115,9 +115,3 @@ fn leave_of_a_stall_replaces_the_join_of_its_failover_stall() {
 fn sole_voter_that_restores_an_old_backup_says_that_its_group_has_stopped() {
     assert_eq!(run_seed(105_009_608).violations, Default::default());
 }
-
-/// Bug 3425. A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
-#[test]
-fn till_of_two_failover_stalls_invites_the_staff_to_both() {
-    assert_eq!(run_seed(510_016_273).violations, Default::default());
-}

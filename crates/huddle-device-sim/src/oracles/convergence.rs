@@ -56,7 +56,9 @@ fn is_stopped(world: &World, group: GroupIndex, statuses: &[(DeviceId, Status)])
         Some("store_replaced") => world.history.has_reused_device && !status.is_current && !has_voter,
         code => code == Some("too_few_intact_voters"),
     };
-    statuses.iter().any(says_stopped) && rosters.any(|voters| exceeds_loss_limit(world, group, voters))
+    has_store_loss(world, group)
+        && statuses.iter().any(says_stopped)
+        && rosters.any(|voters| exceeds_loss_limit(world, group, voters))
 }
 
 fn is_abandoned(world: &World, group: GroupIndex, statuses: &[(DeviceId, Status)]) -> bool {
@@ -132,11 +134,9 @@ pub fn find_divergence(world: &World) -> Option<String> {
     })
 }
 
-/// Lists the positions below `log_length` that no participating member of `group` holds.
+/// Lists the positions below `log_length` that no user's present device holds.
 fn list_lost_positions(world: &World, group: GroupIndex, log_length: u64) -> Vec<u64> {
-    let mut members = list_statuses(world, group);
-    members.retain(|(_, status)| !status.is_customer && !matches!(status.phase, Phase::Left | Phase::Halted));
-    let held = BTreeSet::from_iter(members.iter().flat_map(|&(device, _)| list_held_positions(world, device, group)));
+    let held = BTreeSet::from_iter(world.users.iter().flat_map(|user| list_held_positions(world, user.device, group)));
     (0..log_length).filter(|position| has_store_loss(world, group) && !held.contains(position)).collect()
 }
 

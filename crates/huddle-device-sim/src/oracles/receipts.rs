@@ -43,9 +43,11 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view
         let request = (group_id, view.id.to_string());
         let is_foreign = !list_held_requests(world, device).contains(&request)
             && world.history.sent_requests.held_requests.values().any(|held| held.contains(&request));
-        // A backup or a move from before the signing has the id on another device without a second call.
+        // A backup from before the signing has the id on another device without a second call. So does a move, if the retired
+        // device runs again and signs it.
         let has_changed_device = |each: &Submission| {
-            each.id == view.id && (each.has_other_sender || each.has_lost_device || each.device != device)
+            let has_moved = each.device != device && world.devices[each.device].is_retired;
+            each.id == view.id && (each.has_other_sender || each.has_lost_device || has_moved)
         };
         if is_foreign && world.history.submissions.iter().any(has_changed_device) {
             return world.count("answer.without_own_request");

@@ -10,6 +10,7 @@ mod purchases;
 mod refreshes;
 mod renewals;
 mod rosters;
+mod second_failovers;
 mod shop;
 mod stalls;
 mod statuses;
