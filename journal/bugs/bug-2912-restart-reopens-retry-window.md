@@ -5,4 +5,4 @@
 - **Cause.** The time of submission was derived from the deadline, which a restart sets to now once it has passed.
 - **Fix.** A record holds its monotonic time of submission, and has none after a restart.
 - **Test.** `restart_opens_no_new_retry_window`.
-- **Cost.** After a restart only the wall clock counts, so a forward step of ten minutes then unlinks a retry.
+- **Cost.** A restart trusts the wall clock, so one that is ten minutes ahead then unlinks a retry.

@@ -4,5 +4,5 @@
 - **Symptom.** Two founders each paid a member 20.00 of paid takings, and the member forwarded one of them. The batches paid 60.00 of 40.00.
 - **Cause.** A member has one line for all its groups, and each stall took from that line.
 - **Fix.** A member bears a stall's advance only from its balance in that stall.
-- **Test.** `stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded`.
+- **Test.** `member_bears_an_advance_only_from_its_balance_at_that_stall`.
 - **Cost.** None.

@@ -445,6 +445,25 @@ fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded(
     }
 }
 
+/// Bug 3331.
+#[test]
+fn member_bears_an_advance_only_from_its_balance_at_that_stall() {
+    for forwarding_index in 0..2 {
+        let mut stalls = [0, 1].map(|index| Scenario::open_stall(index, 0, true));
+        for (index, stall) in stalls.iter_mut().enumerate() {
+            let payments = [(0, 2), (2, 3)].map(|(payer, payee)| Step::Pay { payer, payee, amount: 2000 });
+            let steps = FIRST_DAY.iter().chain(&payments[..1 + usize::from(index == forwarding_index)]);
+            steps.for_each(|&step| stall.run_step(step));
+            stall.check_final_batch("");
+        }
+        let mut joint = Scenario::new(0, true);
+        for index in 0..2 {
+            joint.pay_files(stalls.iter().flat_map(|stall| stall.batch_files[index].clone()).collect(), index == 1);
+        }
+        assert_eq!([0, 1, 2, 3].map(|index| joint.get_paid_total(index)), [5600, 4000, 0, 0]);
+    }
+}
+
 fn run_second_day(steps: &[Step], has_transfer_list: bool) -> [i128; ACCOUNT_COUNT] {
     let mut scenario = Scenario::new(0, has_transfer_list);
     FIRST_DAY.iter().chain(steps).for_each(|&step| scenario.run_step(step));

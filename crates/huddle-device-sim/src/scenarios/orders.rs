@@ -267,6 +267,25 @@ fn restart_opens_no_new_retry_window() {
     }
 }
 
+/// Bug 3303.
+#[test]
+fn step_of_the_clock_neither_extends_nor_ends_the_retry_window() {
+    for (offset_s, should_restart) in [(-3600, false), (-3600, true), (3600, false), (3600, true)] {
+        for (delay_s, expected) in [(60, "already_paid"), (700, "applied")] {
+            let mut shop = Shop::open_with_stored_purchase();
+            shop.leave_stall();
+            if should_restart {
+                shop.world.restart_device(shop.customer);
+            }
+            shop.set_clock_offset(shop.customer, offset_s * 1000);
+            shop.advance_seconds(delay_s);
+            shop.bring_till_back();
+            let result = shop.buy_with_printed_code("next", PRICE);
+            assert_eq!(result, expected, "offset_s {offset_s}, should_restart {should_restart}");
+        }
+    }
+}
+
 /// Bug 2913.
 #[test]
 fn order_ends_with_a_purchase_that_follows_its_result() {

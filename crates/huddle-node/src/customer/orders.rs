@@ -14,16 +14,24 @@ use huddle_types::{Amount, Genesis, GroupId, Instant, OrderKey, Rejection, Times
 use super::records::{Progress, PurchaseRecord};
 use super::tables::{CustomerTables, get_vendor};
 
-/// A purchase of the same amount counts as a retry for this long, by the wall clock or, within one run, by the monotonic clock.
-const RETRY_WINDOW: Duration = Duration::from_secs(600);
+/// A purchase of the same amount counts as a retry for this long. A start reads the wall clock once, and the monotonic one then counts.
+pub(super) const RETRY_WINDOW: Duration = Duration::from_secs(600);
 /// How many of the device's latest purchases are searched for the paid attempt of a retry.
 const MAX_SEARCHED_COUNT: usize = 32;
 
 impl PurchaseRecord {
+    /// Resumes the [`RETRY_WINDOW`] of a stored purchase. If the clock was set back, its age is unknown, and the window starts again.
+    pub(super) fn resume_retry_window(&mut self, now: Instant, now_ms: TimestampMs) {
+        let age = Duration::from_millis(now_ms.saturating_sub(self.submitted_ms));
+        self.retry_deadline = RETRY_WINDOW.checked_sub(age).map(|remaining| now + remaining);
+    }
+
     /// Returns whether a purchase of `amount` at `now` or `now_ms` may be a retry of this one, which the customer has left.
     fn may_be_retried_by(&self, amount: Amount, now: Option<Instant>, now_ms: TimestampMs) -> bool {
-        let is_recent = Duration::from_millis(now_ms.saturating_sub(self.submitted_ms)) <= RETRY_WINDOW
-            || now.zip(self.submitted_at).is_some_and(|(now, time)| now - time <= RETRY_WINDOW);
+        let is_recent = match now.zip(self.retry_deadline) {
+            Some((now, deadline)) => now <= deadline,
+            None => Duration::from_millis(now_ms.abs_diff(self.submitted_ms)) <= RETRY_WINDOW,
+        };
         self.is_left && self.order.amount == amount && is_recent
     }
 

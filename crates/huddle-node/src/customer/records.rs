@@ -56,6 +56,9 @@ pub(crate) struct PurchaseRecord {
     /// `None` if an earlier run of the node has submitted it.
     #[serde(skip)]
     pub submitted_at: Option<Instant>,
+    /// Until when a purchase can be its retry. It is `None` if that time had passed when this run started.
+    #[serde(skip)]
+    pub retry_deadline: Option<Instant>,
 }
 
 /// What a client asked to pay.
@@ -134,6 +137,7 @@ impl PurchaseRecord {
             is_left: false,
             deadline,
             submitted_at: Some(now),
+            retry_deadline: Some(now + super::orders::RETRY_WINDOW),
         }
     }
 

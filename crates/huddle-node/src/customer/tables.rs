@@ -194,9 +194,11 @@ impl CustomerTables {
 
     /// Starts the timeouts of the stored purchases. The wall clock reads `now_ms` at `now`.
     pub fn start_timeouts(&mut self, now: Instant, now_ms: TimestampMs) {
-        for record in self.stalls.values_mut().flat_map(|stall| stall.by_id.values_mut()).filter(|each| each.is_open())
-        {
-            record.deadline = record.get_expiry().start(now, now_ms).deadline;
+        for record in self.stalls.values_mut().flat_map(|stall| stall.by_id.values_mut()) {
+            record.resume_retry_window(now, now_ms);
+            if record.is_open() {
+                record.deadline = record.get_expiry().start(now, now_ms).deadline;
+            }
         }
     }
 

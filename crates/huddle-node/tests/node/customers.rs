@@ -726,10 +726,12 @@ async fn redirect_withdraws_an_id_that_a_second_device_has_paid() {
 async fn customer_on_unicast_pays_the_failover_stall() {
     let [till, standby, customer] = [(); 3].map(|()| Device::open(open_transport(LOOPBACK_UNICAST)));
     let stall = till.node.open_stall(&issue_vendor_identity()).unwrap();
-    join_staff(&standby, &stall).await;
+    let joined = join_staff(&standby, &stall).await;
     let code = stall.create_payment_code(false).unwrap();
     customer.node.add_ticket(issue_ticket(0)).unwrap();
+    joined.sleep().unwrap();
     complete_purchase(&customer, &code, "first", 5).await;
+    joined.wake().unwrap();
     till.node.close();
     // The customer takes the till to be present for 2 s after its last answer, and would sign for it.
     tokio::time::sleep(huddle_customer::PRESENCE_TIMEOUT).await;
