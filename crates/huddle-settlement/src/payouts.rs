@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use huddle_types::{Currency, GroupId, Hash, Name, PublicKey, SaleId};
 use serde::{Deserialize, Serialize};
 
-use crate::claims::{list_claims, offset_overpayments};
+use crate::claims::list_claims;
 use crate::continuity::{check_evidence, is_evidence_recorded, record_evidence};
-use crate::spent_takings::{list_transfer_totals, offset_spent_takings};
+use crate::spent_takings::{list_transfer_totals, offset_earlier_payments};
 use crate::{Settlement, Terms, TransferTotals};
 
 const PARTS_PER_MILLION: u32 = 1_000_000;
@@ -299,8 +299,7 @@ impl PayoutJournal {
             let (borne, reserved) = Default::default();
             lines.push(PayoutLine { payee, name, owed, commission, paid_before, borne, reserved });
         }
-        offset_overpayments(&mut lines, terms);
-        offset_spent_takings(&mut lines, &self.batches, settlement, terms, get_rate);
+        offset_earlier_payments(&mut lines, &self.batches, settlement, terms, get_rate);
         lines.retain(|line| {
             (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });

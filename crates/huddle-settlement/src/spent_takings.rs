@@ -14,11 +14,12 @@
 //! bounds. A member then bears its lower bound, and the rest is reserved from each member that it can have reached. So is
 //! the commission on what is paid as the founder's own unspent top-ups, and may be takings.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use huddle_types::{AccountId, GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::claims::offset_overpayments;
 use crate::stall_history::{FOUNDER, NetFlows};
 use crate::{CommissionRate, GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
 
@@ -82,76 +83,165 @@ fn find_path(flows: &NetFlows, can_bear: impl Fn(AccountId) -> bool) -> Option<(
     None
 }
 
-/// Counts each founder's advance as paid to the members that got it, and reserves what they may have got. `lines` are sorted
-/// by payee, and follow `batches`.
-pub(crate) fn offset_spent_takings(
+/// Takings that the line `source` was paid, and that count as paid to the line `target`.
+struct Attribution {
+    group: GroupId,
+    source: usize,
+    target: usize,
+    amount: i128,
+}
+
+/// What the files leave open about one stall. Lines are named by their indices.
+struct Doubt {
+    group: GroupId,
+    /// The lines of the takings.
+    sources: [Option<usize>; 2],
+    founder_line: Option<usize>,
+    /// The commission on the founder's own top-ups that may be takings.
+    commission: i128,
+    /// By line, how much of the unattributed advance it may hold.
+    exposures: BTreeMap<usize, i128>,
+}
+
+/// Has the members of `group` bear the advance, as far as its lines are overpaid, and appends that to `attributions`.
+fn attribute_advance(
+    lines: &mut [PayoutLine],
+    attributions: &mut Vec<Attribution>,
+    batches: &[PayoutBatch],
+    (group, founder, takings): (&GroupSettlement, PublicKey, i128),
+    get_rate: impl Fn(&Payee) -> CommissionRate,
+) -> Doubt {
+    let build_payee = |kind, key, id| Payee { kind, key, currency: group.currency.clone(), group: id };
+    let find_line = |lines: &[PayoutLine], kind, key, id| {
+        let payee = build_payee(kind, key, id);
+        lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
+    };
+    // Returns the index of the line of the account `id`, and the unpaid part of its balance in this stall.
+    let find_member = |lines: &[PayoutLine], id| {
+        let account = group.find_account(id)?;
+        let index = find_line(lines, PayeeKind::Member, account.key, None)?;
+        let balance = i128::from(account.owed_by_issuer) - lines[index].borne.get(&group.group).unwrap_or(&0);
+        Some((index, balance.min(lines[index].compute_payment()))).filter(|&(_, amount)| amount > 0)
+    };
+    // Release 0.5 paid the takings in a line without a group.
+    let find_takings =
+        |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
+    let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
+    let mut doubt = Doubt {
+        group: group.group,
+        sources: find_takings(lines),
+        founder_line: find_line(lines, PayeeKind::Member, founder, None),
+        commission: rate.compute_commission(takings + compute_doubtful_deposits(group))
+            - rate.compute_commission(takings),
+        exposures: BTreeMap::new(),
+    };
+    let last_payment = batches.iter().rev().find_map(|batch| {
+        let mut paid_lines = find_takings(&batch.lines).into_iter().flatten().map(|index| &batch.lines[index]);
+        Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?))
+    });
+    let Some((batch, paid_line)) = last_payment else { return doubt };
+    let (paid_takings, decrease) = (paid_line.owed, paid_line.payee.group.map_or(0, |_| paid_line.owed - takings));
+    let Some((advances, mut flows)) = compute_advance(group, batch, decrease) else { return doubt };
+    // The founder was not paid the commission on the advance.
+    let paid_rate = batch.own_rates.get(&paid_line.payee.get_row_key()).unwrap_or(&batch.commission_rate);
+    let deduct_commission = |takings| takings - paid_rate.compute_commission(takings);
+    let [mut remainder, mut max_remainder] =
+        advances.map(|advance| deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0)));
+    // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
+    while remainder > 0
+        && let Some(source) = doubt.sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
+        && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
+        && let Some((target, balance)) = find_member(lines, member)
+    {
+        let capacities = path.iter().map(|(payer, index)| flows.by_payer[payer][*index].1);
+        let amount = capacities.chain([lines[source].compute_overpayment(), balance]).fold(remainder, i128::min);
+        for (payer, index) in path {
+            flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
+        }
+        (remainder, max_remainder) = (remainder - amount, max_remainder - amount);
+        lines[source].paid_before -= amount;
+        lines[target].paid_before += amount;
+        *lines[target].borne.entry(group.group).or_default() += amount;
+        attributions.push(Attribution { group: group.group, source, target, amount });
+    }
+    let compute_exposure = |(member, receipts): (AccountId, i128)| {
+        let (index, balance) = find_member(lines, member)?;
+        Some((index, receipts.min(balance).min(max_remainder).max(0)))
+    };
+    doubt.exposures = flows.max_receipts.into_iter().filter_map(compute_exposure).collect();
+    doubt
+}
+
+impl Attribution {
+    /// Counts `amount` of it as paid to the founder again.
+    fn revert_amount(&mut self, lines: &mut [PayoutLine], amount: i128) {
+        self.amount -= amount;
+        lines[self.source].paid_before += amount;
+        let target = &mut lines[self.target];
+        target.paid_before -= amount;
+        target.borne.entry(self.group).and_modify(|borne| *borne -= amount);
+        target.borne.retain(|_, borne| *borne > 0);
+    }
+}
+
+/// Reverts a part of the last of `attributions` whose founder has a line with a payment left, and returns its stall.
+fn release_attribution(lines: &mut [PayoutLine], attributions: &mut [Attribution]) -> Option<GroupId> {
+    attributions.iter_mut().rev().filter(|each| each.amount > 0).find_map(|attribution| {
+        let founder = &lines[attribution.source].payee;
+        let is_own = |line: &&PayoutLine| {
+            matches!(line.payee.kind, PayeeKind::Stall | PayeeKind::Member)
+                && (line.payee.key, &line.payee.currency) == (founder.key, &founder.currency)
+        };
+        let amount = lines.iter().filter(is_own).map(PayoutLine::compute_payment).sum::<i128>().min(attribution.amount);
+        attribution.revert_amount(lines, amount);
+        (amount > 0).then_some(attribution.group)
+    })
+}
+
+fn reserve_doubtful_value(lines: &mut [PayoutLine], doubts: &[Doubt]) {
+    let reserve = |lines: &mut [PayoutLine], index: usize, group, amount: i128| {
+        let amount = amount.min(lines[index].compute_payment()).max(0);
+        lines[index].reserved.extend((amount > 0).then_some((group, amount)));
+        amount
+    };
+    for Doubt { group, sources, founder_line, commission, exposures } in doubts {
+        let uncovered = commission - founder_line.map_or(0, |index| reserve(lines, index, *group, *commission));
+        let overpayment: i128 = sources.iter().flatten().map(|&index| lines[index].compute_overpayment()).sum();
+        // The founder may have covered its overpayment with another founder's advance.
+        let foreign: i128 = doubts.iter().filter_map(|other| other.exposures.get(founder_line.as_ref()?)).sum();
+        for (&index, &exposure) in exposures {
+            reserve(lines, index, *group, exposure.min(overpayment + uncovered + foreign));
+        }
+    }
+}
+
+/// Sets the earlier payments against the `lines` that their value has moved to, and reserves what may have moved. `lines` are
+/// sorted by payee, and follow `batches`.
+///
+/// Members bear the advances first, because a member may be a founder whose balance would otherwise cover its own overpayment too.
+/// A founder's other lines then take its advance back from the members.
+pub(crate) fn offset_earlier_payments(
     lines: &mut [PayoutLine],
     batches: &[PayoutBatch],
     settlement: &Settlement,
     terms: &Terms,
     get_rate: impl Fn(&Payee) -> CommissionRate,
 ) {
-    let mut reservations = Vec::new();
-    for (group, founder, takings) in settlement.iter_registered_takings(terms) {
-        let build_payee = |kind, key, id| Payee { kind, key, currency: group.currency.clone(), group: id };
-        let find_line = |lines: &[PayoutLine], kind, key, id| {
-            let payee = build_payee(kind, key, id);
-            lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
-        };
-        // Returns the index of the line of the account `id`, and the unpaid part of its balance in this stall.
-        let find_member = |lines: &[PayoutLine], id| {
-            let account = group.find_account(id)?;
-            let index = find_line(lines, PayeeKind::Member, account.key, None)?;
-            let balance = i128::from(account.owed_by_issuer) - lines[index].borne.get(&group.group).unwrap_or(&0);
-            Some((index, balance.min(lines[index].compute_payment()))).filter(|&(_, amount)| amount > 0)
-        };
-        let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
-        let commission = rate.compute_commission(takings + compute_doubtful_deposits(group));
-        let (doubtful_commission, own_line) =
-            (commission - rate.compute_commission(takings), find_member(lines, FOUNDER));
-        reservations.extend(own_line.map(|(target, _)| (target, group.group, doubtful_commission)));
-        // Release 0.5 paid the takings in a line without a group.
-        let find_takings =
-            |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
-        let last_payment = batches.iter().rev().find_map(|batch| {
-            let mut paid_lines = find_takings(&batch.lines).into_iter().flatten().map(|index| &batch.lines[index]);
-            Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?))
-        });
-        let (Some((batch, paid_line)), sources) = (last_payment, find_takings(lines)) else { continue };
-        let (paid_takings, decrease) = (paid_line.owed, paid_line.payee.group.map_or(0, |_| paid_line.owed - takings));
-        let Some((advances, mut flows)) = compute_advance(group, batch, decrease) else { continue };
-        // The founder was not paid the commission on the advance.
-        let deduct_commission = |takings| takings - rate.compute_commission(takings);
-        let [mut remainder, mut max_remainder] = advances
-            .map(|advance| deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0)));
-        // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
-        while remainder > 0
-            && let Some(source) = sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
-            && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
-            && let Some((target, balance)) = find_member(lines, member)
-        {
-            let capacities = path.iter().map(|(payer, index)| flows.by_payer[payer][*index].1);
-            let limits = [lines[source].compute_overpayment(), balance];
-            let amount = capacities.chain(limits).fold(remainder, i128::min);
-            for (payer, index) in path {
-                flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
+    let (mut attributions, stalls) = (Vec::new(), settlement.iter_registered_takings(terms));
+    let doubts =
+        Vec::from_iter(stalls.map(|stall| attribute_advance(lines, &mut attributions, batches, stall, &get_rate)));
+    offset_overpayments(lines, terms);
+    let mut released_groups = BTreeSet::new();
+    while let Some(group) = release_attribution(lines, &mut attributions) {
+        released_groups.insert(group);
+        // Another stall's advance may have lacked the released balance.
+        for stall in settlement.iter_registered_takings(terms).filter(|each| !released_groups.contains(&each.0.group)) {
+            for mut attribution in Vec::from_iter(attributions.extract_if(.., |each| each.group == stall.0.group)) {
+                attribution.revert_amount(lines, attribution.amount);
             }
-            (remainder, max_remainder) = (remainder - amount, max_remainder - amount);
-            lines[source].paid_before -= amount;
-            lines[target].paid_before += amount;
-            *lines[target].borne.entry(group.group).or_default() += amount;
+            attribute_advance(lines, &mut attributions, batches, stall, &get_rate);
         }
-        let overpayment: i128 = sources.into_iter().flatten().map(|index| lines[index].compute_overpayment()).sum();
-        let max_overpayment = overpayment + (doubtful_commission - own_line.map_or(0, |(_, balance)| balance)).max(0);
-        for (member, receipts) in flows.max_receipts {
-            let amount = receipts.min(max_remainder).min(max_overpayment);
-            let target = find_member(lines, member);
-            reservations.extend(target.map(|(target, balance)| (target, group.group, amount.min(balance))));
-        }
+        offset_overpayments(lines, terms);
     }
-    // A reservation must not hide a balance from another stall's proven advance.
-    for (target, group, amount) in reservations {
-        let amount = amount.min(lines[target].compute_payment());
-        lines[target].reserved.extend((amount > 0).then_some((group, amount)));
-    }
+    reserve_doubtful_value(lines, &doubts);
 }

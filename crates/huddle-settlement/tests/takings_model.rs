@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key, issue_operator_ticket};
 use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
 use huddle_ledger::{VerifiedSaleReceipt, VerifiedStatement};
-use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, Terms, settle};
-use huddle_types::{AccountId, Amount, DirectVerifier, Operation, Position, SaleRefund, SaleResult, TopUp};
+use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, Settlement, Terms, settle};
+use huddle_types::{AccountId, Amount, DirectVerifier, GroupId, Operation, Position, SaleRefund, SaleResult, TopUp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -140,10 +140,25 @@ struct Scenario {
     ticket_offset: Amount,
     /// The files of each batch.
     batch_files: Vec<Vec<VerifiedStatement>>,
+    /// The stall in which the founder and account 2 have each other's keys.
+    swapped_group: Option<GroupId>,
 }
 
 fn to_account(index: usize) -> AccountId {
     AccountId(index as u32)
+}
+
+/// Exchanges the keys of the accounts 0 and 2 of `group`, because a [`TestGroup`] derives each key from the account's id.
+fn swap_founder(settlement: &mut Settlement, group: GroupId) {
+    let accounts = &mut settlement.groups.iter_mut().find(|each| each.group == group).unwrap().accounts;
+    (accounts[0].key, accounts[2].key) = (accounts[2].key, accounts[0].key);
+    let payouts = &mut settlement.currencies[0].payouts;
+    *payouts = vec![payouts[0].clone(); ACCOUNT_COUNT];
+    for (index, payout) in payouts.iter_mut().enumerate() {
+        payout.key = derive_key(to_account(index)).get_public_key();
+        let accounts = settlement.groups.iter().flat_map(|each| &each.accounts).filter(|each| each.key == payout.key);
+        payout.amount = accounts.map(|account| i128::from(account.owed_by_issuer)).sum();
+    }
 }
 
 impl Scenario {
@@ -169,6 +184,7 @@ impl Scenario {
             ticket_index: 2 * index,
             ticket_offset: 0,
             batch_files: Vec::new(),
+            swapped_group: None,
         }
     }
 
@@ -207,7 +223,8 @@ impl Scenario {
         let terms =
             Terms { issuer: Some(derive_operator_key().get_public_key()), registered_groups, ..Terms::default() };
         self.batch_files.push(files.clone());
-        let settlement = settle(files, &terms);
+        let mut settlement = settle(files, &terms);
+        self.swapped_group.into_iter().for_each(|group| swap_founder(&mut settlement, group));
         let commission_rate = self.model.rate_percent.to_string().parse().ok();
         let options = PayoutOptions { is_final, commission_rate, ..PayoutOptions::default() };
         let Some(mut batch) = self.journal.plan_batch(&settlement, &terms, &options).unwrap() else { return };
@@ -218,7 +235,12 @@ impl Scenario {
             (batch.lines[0].payee.group, batch.registered_groups, batch.transfer_totals) = Default::default();
         }
         self.journal.append_batch(batch).unwrap();
-        assert_eq!(self.journal.plan_batch(&settlement, &terms, &options), Ok(None));
+        assert_eq!(
+            self.journal.plan_batch(&settlement, &terms, &options),
+            Ok(None),
+            "{:?}",
+            self.journal.batches().last()
+        );
     }
 
     fn submit_refund(&mut self, index: usize, amount: Amount, is_by_host: bool) -> bool {
@@ -416,7 +438,7 @@ fn run_with_receipts(rng: &mut StdRng, index: u64, context: &str) -> Scenario {
     scenario
 }
 
-/// Bugs 3330 and 3331.
+/// Bugs 3330, 3331 and 3522.
 #[test]
 fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded() {
     let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
@@ -425,6 +447,7 @@ fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded(
         let stalls = [0, 1].map(|index| run_with_receipts(&mut rng, index, &format!("seed {seed}")));
         let (mut joint, batch_count) =
             (Scenario::new(0, true), stalls.iter().map(|stall| stall.batch_files.len()).max().unwrap());
+        joint.swapped_group = (seed % 2 == 1).then(|| *stalls[1].stall.ledger.group());
         for number in 1..=batch_count {
             let list_files = |stall: &Scenario| {
                 let end = stall.batch_files.len() - usize::from(number < batch_count);
@@ -435,7 +458,7 @@ fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded(
         let compute_limit = |stall: &Scenario| stall.model.balances.iter().sum::<i128>() + stall.model.refunded_takings;
         assert!(joint.paid_totals.values().sum::<i128>() <= stalls.iter().map(compute_limit).sum(), "seed {seed}");
         let lines = &joint.journal.batches().last().unwrap().lines;
-        for index in 1..ACCOUNT_COUNT {
+        for index in (1..ACCOUNT_COUNT).filter(|&index| index != 2 || joint.swapped_group.is_none()) {
             let key = derive_key(to_account(index)).get_public_key();
             let named: i128 =
                 lines.iter().filter(|line| line.payee.key == key).flat_map(|line| line.borne.values()).sum();
@@ -462,6 +485,41 @@ fn member_bears_an_advance_only_from_its_balance_at_that_stall() {
         }
         assert_eq!([0, 1, 2, 3].map(|index| joint.get_paid_total(index)), [5600, 4000, 0, 0]);
     }
+}
+
+/// Bug 3522. The first founder pays the second, who pays its own takings to account 3.
+#[test]
+fn founder_that_bears_an_advance_does_not_cover_its_own_with_that_balance() {
+    for (has_transfer_list, has_totals) in [(true, true), (false, true), (false, false)] {
+        let mut stalls = [0, 1].map(|index| Scenario::open_stall(index, 0, has_transfer_list));
+        for (stall, payee) in stalls.iter_mut().zip([2, 3]) {
+            FIRST_DAY
+                .into_iter()
+                .chain([Step::Pay { payer: 0, payee, amount: 2000 }])
+                .for_each(|step| stall.run_step(step));
+            stall.check_final_batch("");
+        }
+        let mut joint = Scenario { swapped_group: Some(*stalls[1].stall.ledger.group()), ..Scenario::new(0, true) };
+        for index in 0..2 {
+            joint.is_old_batch = !has_totals && index == 0;
+            joint.pay_files(stalls.iter().flat_map(|stall| stall.batch_files[index].clone()).collect(), index == 1);
+        }
+        assert_eq!([0, 1, 2, 3].map(|index| joint.get_paid_total(index)), [2800, 4000, 2800, 0]);
+    }
+}
+
+/// Bug 3521.
+#[test]
+fn member_bears_what_the_founder_was_paid_although_the_commission_has_risen() {
+    let mut scenario = Scenario::new(0, true);
+    FIRST_DAY
+        .into_iter()
+        .chain([Step::Pay { payer: 0, payee: 2, amount: 2000 }])
+        .for_each(|step| scenario.run_step(step));
+    scenario.model.rate_percent = 10;
+    scenario.stall.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+    scenario.run_batch(true);
+    assert_eq!(scenario.get_paid_total(2), 0);
 }
 
 fn run_second_day(steps: &[Step], has_transfer_list: bool) -> [i128; ACCOUNT_COUNT] {
