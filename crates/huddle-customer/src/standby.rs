@@ -105,6 +105,8 @@ pub struct Standby {
     is_silent: bool,
     /// When the next probe is due, and how many are unanswered.
     suspicion: Option<(Instant, u32)>,
+    /// Whether the present probes are a check that no block has followed yet.
+    is_new_check: bool,
     read_horizon: ReadHorizon,
     waiting_customers: BTreeSet<PeerId>,
     /// How often the next redirect is repeated.
@@ -130,6 +132,7 @@ impl Standby {
             rank: None,
             is_silent: false,
             suspicion: None,
+            is_new_check: false,
             read_horizon: ReadHorizon::default(),
             waiting_customers: BTreeSet::new(),
             repetition_count: 0,
@@ -165,6 +168,7 @@ impl Standby {
 
     /// Starts probing the till, although no customer waits.
     pub fn check_till(&mut self, now: Instant) {
+        self.is_new_check |= self.get_till_state() == TillState::Answering && self.rank.is_some();
         self.suspect_till(now, 0);
     }
 
@@ -176,12 +180,15 @@ impl Standby {
 
     fn clear_suspicion(&mut self) {
         (self.is_silent, self.suspicion, self.waiting_customers, self.repeated_redirect) = Default::default();
-        (self.probe_session, self.unanswered_hellos) = Default::default();
+        (self.probe_session, self.unanswered_hellos, self.is_new_check) = Default::default();
     }
 
-    /// Records that this device has executed a further block of the stall.
+    /// Records that this device has executed a further block of the stall. The first one during a check may precede the check, and
+    /// no customer would repeat that.
     pub fn handle_block(&mut self) {
-        self.clear_suspicion();
+        if !std::mem::take(&mut self.is_new_check) || self.is_silent {
+            self.clear_suspicion();
+        }
     }
 
     fn handle_open(&mut self, now: Instant, ciphertexts: &[Vec<u8>]) {
@@ -406,6 +413,17 @@ mod tests {
         }
         let expected_delay = FIRST_PROBE_DELAY + PROBE_INTERVAL * PROBE_COUNT;
         assert_eq!((standby.get_till_state(), now - started_at), (TillState::Silent, expected_delay));
+    }
+
+    /// Bug 3441.
+    #[test]
+    fn one_late_block_does_not_end_a_check() {
+        let mut standby = create_standby(Instant::default());
+        standby.check_till(Instant::default());
+        for expected in [TillState::Suspected, TillState::Answering] {
+            standby.handle_block();
+            assert_eq!(standby.get_till_state(), expected);
+        }
     }
 
     /// Bug 2147.
