@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use huddle_ledger::VerifiedStatement;
-use huddle_types::{Amount, Currency, GroupId, Name, OrderKey, Position, PublicKey, SaleResult};
+use huddle_types::{Amount, Currency, GroupId, Name, OrderKey, OrderLinks, Position, PublicKey, SaleResult};
 use serde::Serialize;
 
 /// The sales of one order that are not wholly refunded, and together charge more than its price.
@@ -43,13 +43,18 @@ impl fmt::Display for DoubleCharge {
 type Orders = BTreeMap<OrderKey, BTreeMap<(GroupId, Position), (Amount, PublicKey, Amount)>>;
 
 fn collect_orders(statements: &[&VerifiedStatement]) -> Orders {
-    let mut orders = Orders::new();
+    let (mut orders, mut links) = (Orders::new(), OrderLinks::default());
+    let results = statements.iter().flat_map(|statement| statement.iter_sale_results());
+    for (terms, _) in results.filter(|(_, result)| matches!(result, SaleResult::Applied { .. })) {
+        links.insert_link(terms.list_order_keys());
+    }
     for statement in statements {
         for (terms, result) in statement.iter_sale_results() {
             let (SaleResult::Applied { position, refunded }, Some(draw)) = (result, terms.draws.first()) else {
                 continue;
             };
-            let sale = orders.entry(terms.get_order_key()).or_default().entry((*statement.group(), position));
+            let sale =
+                orders.entry(links.find_root(terms.get_order_key())).or_default().entry((*statement.group(), position));
             let (.., known_refunded) = sale.or_insert((terms.get_amount(), *draw.source.get_key(), 0));
             *known_refunded = refunded.max(*known_refunded);
         }

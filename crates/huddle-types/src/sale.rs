@@ -61,6 +61,26 @@ impl OrderKey {
     }
 }
 
+/// Joins the keys of one order. A retry has two: that of its first attempt, and that of its own id, which another device can pay again.
+#[derive(Debug, Default)]
+pub struct OrderLinks(std::collections::BTreeMap<OrderKey, OrderKey>);
+
+impl OrderLinks {
+    /// Records that both of `keys`, from [`SaleTerms::list_order_keys`], belong to one order.
+    pub fn insert_link(&mut self, keys: [OrderKey; 2]) {
+        let [root, other] = keys.map(|key| self.find_root(key));
+        self.0.extend((root != other).then_some((other, root)));
+    }
+
+    /// Returns the key that stands for all that are linked to `key`.
+    pub fn find_root(&mut self, key: OrderKey) -> OrderKey {
+        let path = Vec::from_iter(std::iter::successors(Some(key), |key| self.0.get(key).copied()));
+        let (&root, others) = path.split_last().expect("it starts with `key`");
+        self.0.extend(others.iter().map(|&key| (key, root)));
+        root
+    }
+}
+
 fn split_retry_name(name: &str) -> Option<(&str, PurchaseTag)> {
     let (prefix, tag) = name.rsplit_once(RETRY_MARKER)?;
     Some((prefix, tag.parse().ok()?))
@@ -236,6 +256,11 @@ impl SaleTerms {
     /// Returns what this request has in common with the other attempts of its order.
     pub fn get_order_key(&self) -> OrderKey {
         OrderKey(split_retry_name(self.name.as_str()).map_or(self.tag, |(_, tag)| tag), self.get_amount())
+    }
+
+    /// Returns [`Self::get_order_key`] and the key of this request's own id. They differ for a retry.
+    pub fn list_order_keys(&self) -> [OrderKey; 2] {
+        [self.get_order_key(), OrderKey(self.tag, self.get_amount())]
     }
 
     /// Returns the customer's display name, which may be empty.

@@ -470,6 +470,22 @@ fn id_that_another_device_pays_again_at_the_returned_till_is_reported() {
     assert_eq!((shop.count_duplicates_of_staff(), shop.count_duplicates_of_settlement()), ([1, 1], 1));
 }
 
+/// Bug 3520.
+#[test]
+fn id_of_a_retry_that_another_device_pays_again_at_the_returned_till_is_reported() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.interrupt_purchase("first", PRICE, NEW_ID);
+    assert_eq!(shop.retry_order("retry", Retry::PrintedCode), "applied");
+    shop.change_to_device_with_key();
+    shop.world.set_partition(&[STANDBY], Some(2));
+    shop.start_till();
+    shop.advance_seconds(5);
+    assert_eq!(shop.buy(&shop.get_printed_code(), "retry", PRICE, PurchaseOptions::default()), "applied");
+    shop.world.set_partition(&[STANDBY], None);
+    shop.bring_till_back();
+    assert_eq!((shop.count_duplicates_of_staff(), shop.count_duplicates_of_settlement()), ([1, 1], 1));
+}
+
 #[test]
 fn further_order_at_the_failover_stall_is_not_reported() {
     let mut shop = Shop::open(2, &[5000]);

@@ -31,6 +31,9 @@ pub struct OrderSale {
     pub is_accepted: bool,
 }
 
+/// The result of [`huddle_types::SaleTerms::list_order_keys`] for the sale at a position.
+pub type SaleKeys = ([OrderKey; 2], Position);
+
 /// The positions that [`crate::Engine::scan_order_keys`] has yet to read.
 #[derive(Debug)]
 pub struct SaleScan(Vec<Range<Position>>);
@@ -41,12 +44,12 @@ impl Default for SaleScan {
     }
 }
 
-fn find_order_key(record: &LogRecord) -> Option<OrderKey> {
-    record.as_sale_record().filter(|sale| sale.rejection.is_none()).map(|sale| sale.request.terms.get_order_key())
+fn find_order_keys(record: &LogRecord) -> Option<[OrderKey; 2]> {
+    record.as_sale_record().filter(|sale| sale.rejection.is_none()).map(|sale| sale.request.terms.list_order_keys())
 }
 
 impl GroupReader<'_> {
-    pub fn scan_order_keys(&self, scan: &mut SaleScan, limit: u64) -> Result<(Vec<(OrderKey, Position)>, bool)> {
+    pub fn scan_order_keys(&self, scan: &mut SaleScan, limit: u64) -> Result<(Vec<SaleKeys>, bool)> {
         let mut held = scan.0.clone();
         subtract_range(&mut held, &(self.node.store.get_log_length()..Position::MAX));
         self.node.store.get_log_gaps().iter().for_each(|gap| subtract_range(&mut held, gap));
@@ -57,14 +60,14 @@ impl GroupReader<'_> {
         if !reported.is_empty() {
             subtract_range(&mut scan.0, &reported);
         }
-        let keys = records.iter().filter_map(|(position, record)| Some((find_order_key(record)?, *position)));
+        let keys = records.iter().filter_map(|(position, record)| Some((find_order_keys(record)?, *position)));
         Ok((keys.collect(), reported == range && held.last().is_some_and(|last| last.end > range.end)))
     }
 
     pub fn find_order_sale(&self, position: Position) -> Result<Option<OrderSale>> {
         let record =
             (position < self.node.store.get_log_length()).then(|| self.node.store.get_record(position)).transpose()?;
-        Ok(record.flatten().as_ref().and_then(find_order_key).map(|key| OrderSale {
+        Ok(record.flatten().as_ref().and_then(find_order_keys).map(|[key, _]| OrderSale {
             key,
             amount: self.node.ledger.sales().find_sale(position).map_or(0, |sale| sale.get_amount()),
             refunded_amount: self.node.ledger.sales().get_refunded_total(position),

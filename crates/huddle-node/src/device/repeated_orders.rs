@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use huddle_engine::{Engine, OrderSale, OtherAttempt, Phase, RepeatedSale, SaleScan};
-use huddle_types::{GroupId, Instant, OrderKey, Position, PublicKey};
+use huddle_types::{GroupId, Instant, OrderKey, OrderLinks, Position, PublicKey};
 
 use super::Device;
 use crate::group::Group;
@@ -28,6 +28,7 @@ pub(crate) struct RepeatedOrders {
     stalls: BTreeMap<GroupId, StallOrders>,
     /// The orders with a sale in several of `stalls`, by vendor.
     repeated_keys: BTreeSet<(PublicKey, OrderKey)>,
+    links: OrderLinks,
     group_count: usize,
     refresh_at: Instant,
 }
@@ -79,9 +80,10 @@ impl RepeatedOrders {
                 continue;
             };
             let vendor = stall.vendor;
-            let new_keys = Vec::from_iter(
-                keys.into_iter().filter(|&(key, position)| stall.positions.insert(key, position) != Some(position)),
-            );
+            keys.iter().for_each(|&(keys, _)| self.links.insert_link(keys));
+            let keys = keys.into_iter().flat_map(|(keys, position)| keys.map(|key| (key, position)));
+            let new_keys =
+                Vec::from_iter(keys.filter(|&(key, position)| stall.positions.insert(key, position) != Some(position)));
             for (key, _) in new_keys {
                 if self.iter_positions(vendor, key).count() > 1 {
                     self.repeated_keys.insert((vendor, key));
@@ -115,15 +117,21 @@ impl RepeatedOrders {
         stalls.filter_map(move |(&group_id, stall)| Some((group_id, *stall.positions.get(&key)?)))
     }
 
-    fn update_engines(&self, groups: &[Group]) {
+    fn update_engines(&mut self, groups: &[Group]) {
         let mut sales = BTreeMap::<GroupId, BTreeMap<Position, RepeatedSale>>::new();
+        let mut orders = BTreeMap::<_, BTreeSet<_>>::new();
         for &(vendor, key) in &self.repeated_keys {
+            let root = self.links.find_root(key);
+            orders.entry((vendor, root)).or_default().extend(self.iter_positions(vendor, key));
+        }
+        for ((_, root), positions) in orders {
             let read = |(group_id, position)| {
                 let group = groups.iter().find(|group| group.get_id() == group_id)?;
                 group.read(|engine, _| read_attempt(engine, group_id, position)).ok()?
             };
-            let attempts = self.iter_positions(vendor, key).filter_map(read);
-            let mut attempts = Vec::from_iter(attempts.filter(|attempt| attempt.sale.key == key));
+            let attempts = positions.into_iter().filter_map(read);
+            let mut attempts =
+                Vec::from_iter(attempts.filter(|attempt| self.links.find_root(attempt.sale.key) == root));
             // A retry that staff have accepted is an order of its own.
             let first_rank = attempts.iter().map(|attempt| attempt.rank).min();
             attempts.retain(|attempt| !attempt.sale.is_accepted || Some(attempt.rank) == first_rank);
