@@ -1,7 +1,7 @@
 //! Keeps the takings that a founder spends after a batch from being paid to their recipient too.
 //!
 //! A founder without a vendor identity can spend what top-ups paid. Its *advance* is what it has paid to members since the last
-//! batch that paid the stall, less all that has come in since: payments, sales, and its own unspent top-ups.
+//! batch that paid it any takings, less all that has come in since: payments, sales, and its own unspent top-ups.
 //!
 //! **Invariant: members together bear the advance and nothing else, and each bears only net value that has reached it from the
 //! founder since that batch.** A refund of a sale that the batch paid is no part of the advance, so it stays the founder's
@@ -94,8 +94,8 @@ struct Attribution {
 /// What the files leave open about one stall. Lines are named by their indices.
 struct Doubt {
     group: GroupId,
-    /// The lines of the takings.
-    sources: [Option<usize>; 2],
+    /// The lines of the takings of all of the founder's stalls.
+    sources: Vec<usize>,
     founder_line: Option<usize>,
     /// The commission on the founder's own top-ups that may be takings.
     commission: i128,
@@ -123,23 +123,26 @@ fn attribute_advance(
         let balance = i128::from(account.owed_by_issuer) - lines[index].borne.get(&group.group).unwrap_or(&0);
         Some((index, balance.min(lines[index].compute_payment()))).filter(|&(_, amount)| amount > 0)
     };
-    // Release 0.5 paid the takings in a line without a group.
-    let find_takings =
-        |lines: &[PayoutLine]| [Some(group.group), None].map(|id| find_line(lines, PayeeKind::Stall, founder, id));
+    let is_takings = |line: &PayoutLine| {
+        (line.payee.kind, line.payee.key, &line.payee.currency) == (PayeeKind::Stall, founder, &group.currency)
+    };
     let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
     let mut doubt = Doubt {
         group: group.group,
-        sources: find_takings(lines),
+        sources: (0..lines.len()).filter(|&index| is_takings(&lines[index])).collect(),
         founder_line: find_line(lines, PayeeKind::Member, founder, None),
         commission: rate.compute_commission(takings + compute_doubtful_deposits(group))
             - rate.compute_commission(takings),
         exposures: BTreeMap::new(),
     };
-    let last_payment = batches.iter().rev().find_map(|batch| {
-        let mut paid_lines = find_takings(&batch.lines).into_iter().flatten().map(|index| &batch.lines[index]);
-        Some((batch, paid_lines.find(|line| line.compute_payment() > 0)?))
-    });
-    let Some((batch, paid_line)) = last_payment else { return doubt };
+    // A founder's lines offset each other, so a batch that pays any of them has paid all.
+    let has_payment =
+        |batch: &&PayoutBatch| batch.lines.iter().any(|line| is_takings(line) && line.compute_payment() > 0);
+    let Some(batch) = batches.iter().rfind(has_payment) else { return doubt };
+    // Release 0.5 paid the takings in a line without a group.
+    let index =
+        [Some(group.group), None].into_iter().find_map(|id| find_line(&batch.lines, PayeeKind::Stall, founder, id));
+    let Some(paid_line) = index.map(|index| &batch.lines[index]) else { return doubt };
     let (paid_takings, decrease) = (paid_line.owed, paid_line.payee.group.map_or(0, |_| paid_line.owed - takings));
     let Some((advances, mut flows)) = compute_advance(group, batch, decrease) else { return doubt };
     // The founder was not paid the commission on the advance.
@@ -149,7 +152,7 @@ fn attribute_advance(
         advances.map(|advance| deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0)));
     // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
     while remainder > 0
-        && let Some(source) = doubt.sources.into_iter().flatten().find(|&index| lines[index].compute_overpayment() > 0)
+        && let Some(source) = doubt.sources.iter().copied().find(|&index| lines[index].compute_overpayment() > 0)
         && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
         && let Some((target, balance)) = find_member(lines, member)
     {
@@ -206,7 +209,7 @@ fn reserve_doubtful_value(lines: &mut [PayoutLine], doubts: &[Doubt]) {
     };
     for Doubt { group, sources, founder_line, commission, exposures } in doubts {
         let uncovered = commission - founder_line.map_or(0, |index| reserve(lines, index, *group, *commission));
-        let overpayment: i128 = sources.iter().flatten().map(|&index| lines[index].compute_overpayment()).sum();
+        let overpayment: i128 = sources.iter().map(|&index| lines[index].compute_overpayment()).sum();
         // The founder may have covered its overpayment with another founder's advance.
         let foreign: i128 = doubts.iter().filter_map(|other| other.exposures.get(founder_line.as_ref()?)).sum();
         for (&index, &exposure) in exposures {

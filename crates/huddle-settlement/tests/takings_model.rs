@@ -508,6 +508,28 @@ fn founder_that_bears_an_advance_does_not_cover_its_own_with_that_balance() {
     }
 }
 
+/// Bug 3523.
+#[test]
+fn advance_is_found_whichever_stall_the_payment_of_release_0_5_offsets() {
+    for old_index in 0..2 {
+        let [mut old, mut new] = [old_index, 1 - old_index].map(|index| Scenario::open_stall(index, 0, true));
+        for stall in [&mut old, &mut new] {
+            FIRST_DAY.into_iter().for_each(|step| stall.run_step(step));
+        }
+        new.run_step(Step::Pay { payer: 0, payee: 2, amount: 2000 });
+        _ = [&mut old, &mut new].map(|stall| stall.check_final_batch(""));
+        let mut joint = Scenario { is_old_batch: true, ..Scenario::new(0, true) };
+        joint.pay_files(old.batch_files[0].clone(), false);
+        for index in 0..2 {
+            joint.pay_files(
+                [&old, &new].iter().flat_map(|stall| stall.batch_files[index].clone()).collect(),
+                index == 1,
+            );
+        }
+        assert_eq!([0, 2].map(|index| joint.get_paid_total(index)), [5600, 0], "old_index {old_index}");
+    }
+}
+
 /// Bug 3521.
 #[test]
 fn member_bears_what_the_founder_was_paid_although_the_commission_has_risen() {
