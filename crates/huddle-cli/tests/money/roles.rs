@@ -20,7 +20,7 @@ async fn change_roles(code_line: &str, used_invite_code: &str) {
     let code = till.run_line(code_line).await["invite"].as_str().unwrap().to_owned();
     let (sue, used_invite) = (network.start_phone("Sue").await, till.run_text(&["invite"]).await);
     sue.run_line(format!("join {used_invite}")).await;
-    // A standby would take a pause of the till for its loss, and open a further stall. So would `stall price` below.
+    // A standby would take a pause of the till for its loss, and open a further stall.
     drop(sue);
     let sam = start_customer(&network, "Sam", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
     let ada = start_customer(&network, "Ada", &operator.run_text("issuer ticket 50 --key issuer.key").await).await;
@@ -40,4 +40,8 @@ async fn change_roles(code_line: &str, used_invite_code: &str) {
         assert!(sam.expect_rejection(line).await.is_string(), "{line}");
     }
     till.wait_for_balance(1400).await;
+
+    // This is last, because it succeeds at a failover stall if the till pauses.
+    ada.run_line(format!("join {}", till.run_text(&["invite"]).await)).await;
+    ada.run_line("stall price 4.50").await;
 }

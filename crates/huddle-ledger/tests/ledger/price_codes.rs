@@ -88,6 +88,18 @@ fn second_payer_of_a_price_code_is_rejected_after_any_number_of_later_codes() {
     assert!(group.certify_checkpoint().bytes.len() < empty_size + 22_000);
 }
 
+/// Voters carry such references for dozens of tickets, and on release 0.5.0 for any.
+#[test]
+#[should_panic(expected = "bug 2146")]
+fn made_up_references_that_voters_carry_expire_no_displayed_price_code() {
+    let mut group = create_group_with_credit(GroupVersion::V5);
+    group.block_interval_ms = 10;
+    let (displayed, start_s) = (create_price(&group, u32::MAX), group.ledger.get_block_clock_s());
+    (0..4224).for_each(|salt| _ = sell_order(&mut group, salt));
+    assert!(group.ledger.get_block_clock_s() < start_s + 600);
+    assert_eq!(pay_price(&mut group, BOB, &displayed), Ok(()), "bug 2146");
+}
+
 #[test]
 fn unpaid_price_code_is_valid_for_ten_minutes_and_paid_ones_then_leave_the_state() {
     let mut group = create_group_with_credit(GroupVersion::V5);
