@@ -63,7 +63,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
   470 and 472 had only random runs.
 - Not tried: bug 442 for a stall's customer and its ticket value, a handover that only a replaced device confirms, revival in parts under faults, and a
   clock that is wrong at a restart.
-- Any change of the protocol draws the simulated runs again. `flood.rs`, `joiners_do_not_collapse_a_slow_shared_channel` (3 of 56 seeds) and the
+- Any change of the protocol draws the simulated runs again. `flood.rs`, `hub.rs` (3 of 56 seeds) and the
   campaign's large groups have each failed on some builds.
 - A script that seals its own datagrams must use wire version 5, or it passes without reaching the node.
 - On unicast with 180-byte frames, the last of 16 joiners can lag for 3 to 7 s: it syncs late, and changes its server when one offer is lost.

@@ -37,3 +37,4 @@
 - **Gain elsewhere.** `mesh` holds on three seeds. It had missed its formation time on one and suspended a present voter on another.
 - **Open.** The three remaining suspensions were not traced.
 - **Tests.** `present_voters_behind_a_hub_are_seldom_suspended` allows 7 in 32 runs. `no_present_voter_behind_a_hub_is_suspended` runs up to 160 seeds, and is expected to fail.
+- **A mistake.** The longer timeout at first also applied on one broadcast hop, to a voter whose turns a node had not read. Seed 10 of `newcomers_catch_up_among_forgers_withholders_and_flooders` then missed its limit.

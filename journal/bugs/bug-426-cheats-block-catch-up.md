@@ -88,3 +88,5 @@ seconds old when they installed it: height 175 reached its first member at 176 s
 ## The server's airtime
 
 One server has 3 to 4% of a flooded channel. [Several voters that send one stream](../floods.md#one-stream-from-several-voters) made arrivals faster, but that change is not in the code.
+
+**Test of the arrivals.** At `da87f10c`, seed 10 of the twelve has an arrival of 37 s, and seeds 13 to 24 have none above 24 s. `newcomers_arrive_within_30_s_among_forgers_withholders_and_flooders` is expected to fail.

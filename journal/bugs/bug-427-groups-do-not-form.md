@@ -85,4 +85,4 @@ In a trace of seed 1 the roster grew by one or two voters every 4 to 14 s, and t
 
 The kept build forms within 180 s on each of seeds 1 to 24. One of its nine runs had not converged 60 s after a second of load.
 
-**Tests.** `thirty_members_form_a_group_over_six_hops_within_180_s_on_most_seeds` requires 10 of 12 seeds. `thirty_members_form_a_group_over_six_hops_within_120_s` is expected to fail.
+**Tests.** `thirty_members_form_a_group_over_six_hops` passes without its mark. `thirty_members_form_a_group_over_six_hops_within_120_s` is expected to fail.

@@ -27,3 +27,16 @@ Seed 91000141 is not fixed. In a trace of 80 s the group kept ordering, in burst
 voter is reported silent, which probably causes the suspensions. A silence timeout that follows the measured fades is untried.
 
 **Test.** `honest_members_recover_from_faults_over_three_slow_hops` is expected to fail.
+
+## Later attempts
+
+| Three slow hops, simulated | Seeds | Time to converge: median and longest | Suspensions of present voters |
+| --- | --- | --- | --- |
+| `da87f10c` | 1 to 8 | 50 s, 104 s | 8 |
+| With the fixes of bugs 3182 and 1176, and the distances of [bug 1171](bug-1171-relays-miss-an-event.md) | 1 to 8; 9 to 20 | 50 s, 62 s; 53 s, 83 s | 9; 4 |
+| Also that bug's longer queue. Kept. | 1 to 8; 9 to 20 | 65 s, 108 s; 47 s, 67 s | 7; 1 |
+
+Those differences are within chance. No run was traced again.
+
+For fades, a silence timeout of 2.9 s wherever the measured fades exceed 150 ms did not help. With 32 members, 40% loss and fades of 400 ms at 5 Mbit/s, four seeds had 32 suspensions against 24,
+and one of each four did not converge. So the reports are probably not what suspends those voters. It was dropped.

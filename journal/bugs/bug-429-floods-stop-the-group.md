@@ -41,6 +41,7 @@ with 4,113 transfers pending 60 s after the load. The checker reports that a thi
 - **Cause.** A voter queued its replies to all clock queries under one recipient, `Requesters`, whose queue holds 8. Replies to a flood displaced those to a paying customer, which cannot sign a
   purchase without a quorum's. The customers sent 117 queries for 14 payments. A flood of pings did no harm, because each sender has its own queue.
 - **Fix.** These replies are queued by the address of the query.
-- **Test.** `several_flooders_delay_no_payment_by_seconds`. Four of its six paying customers were the flooders themselves, and a flooder's own query still competes with its flood: the
-  median fell from 2.3 to 1.0 s, and the slowest payment took 7.0 s instead of 5.6. The flooders are now four further devices, so all six customers are honest, and the limit is still 3 s.
+- **Test.** `several_flooders_delay_no_other_customer_by_seconds`, whose flooders make no payment. Without the fix its slowest payment takes 8.8 s.
+- **Open.** `several_flooders_delay_no_payment_by_seconds` is still expected to fail. Four of its six paying customers are the flooders themselves, and a flooder's own query competes with its flood.
+  Its median fell from 2.3 to 1.0 s, and its slowest payment takes 7.0 s instead of 5.6.
 - **Not changed.** Confirmations of a handover share the queue of `Requesters` with each other.

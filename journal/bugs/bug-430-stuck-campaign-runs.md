@@ -58,3 +58,30 @@ also mark honest newcomers. In seed 3, suspensions left a third of a roster dish
 | The same, from 66270000 | 7 | 754 | 4 | 66270534: 142 s, at 250 kbit/s |
 
 Seeds 66100006 and 66100073 were still running when the first campaign was stopped, 18 minutes after its time limit. They may be stuck.
+
+## Marks at the ends of a line
+
+In a trace of seed 1 of the expected-failure test, a member in the middle marked three flooders from 80 s on, and those at the ends none. They had a backlog most of the time, and four voters were suspended at once.
+
+**Failed attempt.** A node counted the senders that it cannot hear when it judged whether the channel is full, so that the ends mark flooders too. None of seeds 1 to 6 then converged, against three,
+and the median p99 rose from 12 to 29 s. Why was not traced. The ends may mark the honest relays.
+
+## The earlier seeds again
+
+The generator has changed, and a seed now also selects its family, so these need not be the scenarios that were once stuck. At `da87f10c`:
+
+| Seed | Result |
+| --- | --- |
+| 9880845, 66100006, 91000127 | Converge |
+| 77002121, 77003008 | Slow: 96 and 93 s |
+| 66100073 | **Stuck** after 900 s with nothing pending: 72 members over three hops, 15 of them flooders. Ordering continued with about 60 voters, and the others were catching up or resuming. It was not traced. |
+
+| Build | Members | Seeds | Completed | Violations or stuck | Slow |
+| --- | --- | --- | --- | --- | --- |
+| `da87f10c` | Any | From 520000000, stopped with three runs in progress | 105 | 0 | 8 |
+| `da87f10c` | Any | 520000100 to 520000235 | 133 | 0 | 11 |
+| `f4c43243` | 12 | 520002000 to 520002514 | 515 | 0 | 63 |
+| `f4c43243` | 5 | 520003000 to 520003935 | 936 | 0 | 58 |
+
+The first two rows share a few seeds. Three runs of the second had not ended at least 50 minutes after their start, on a busy machine, and took 9 GB together. They may be stuck, and the campaign does not name them.
+Most slow runs missed a derived limit. The slowest are [bug 3480](bug-3480-flood-on-a-shared-unicast-channel.md).

@@ -135,21 +135,31 @@ fn a_suspended_voter_returns_while_a_third_of_the_roster_floods() {
     assert_eq!(find_stalled_seed(&settings, 4), None, "bug 478: no convergence 60 s after the load");
 }
 
+const CHEATING_GROUP_SETTINGS: &str = "
+    duration_s = 12
+    drain_s = 40
+    group.members = 28
+    load.transfers_per_s = 50
+    radio = { collision_ratio = 0.25, loss_burst_ms = 60 }
+    fault = [{ at_s = 6, kind = 'join', count = 3 }]
+    byzantine = [
+        { behavior = 'rewrite_history', count = 4, at_s = 0 },
+        { behavior = 'withhold', count = 2, at_s = 0 },
+        { behavior = 'flood', count = 3, at_s = 0 },
+    ]";
+
 #[test]
 fn newcomers_catch_up_among_forgers_withholders_and_flooders() {
-    let settings = "
-        duration_s = 12
-        drain_s = 40
-        group.members = 28
-        load.transfers_per_s = 50
-        radio = { collision_ratio = 0.25, loss_burst_ms = 60 }
-        fault = [{ at_s = 6, kind = 'join', count = 3 }]
-        byzantine = [
-            { behavior = 'rewrite_history', count = 4, at_s = 0 },
-            { behavior = 'withhold', count = 2, at_s = 0 },
-            { behavior = 'flood', count = 3, at_s = 0 },
-        ]";
-    assert_eq!(find_stalled_seed(settings, 12), None, "bug 426: no convergence 40 s after the load");
+    assert_eq!(find_stalled_seed(CHEATING_GROUP_SETTINGS, 12), None, "bug 426: no convergence 40 s after the load");
+}
+
+#[test]
+#[should_panic(expected = "bug 426")]
+fn newcomers_arrive_within_30_s_among_forgers_withholders_and_flooders() {
+    // About one seed in 20 is slow. The search starts at one that is, and a redraw only makes it longer.
+    let seed =
+        (10..110).find(|&seed| simulate_scenario(CHEATING_GROUP_SETTINGS, seed).findings.arrival_ms.max > 30_000.0);
+    assert_eq!(seed, None, "bug 426: an arrival took over 30 s");
 }
 
 fn can_form_over_six_hops(timeout_s: u32, seed: u64) -> bool {
@@ -159,9 +169,9 @@ fn can_form_over_six_hops(timeout_s: u32, seed: u64) -> bool {
 }
 
 #[test]
-fn thirty_members_form_a_group_over_six_hops_within_180_s_on_most_seeds() {
-    let slow_seeds: Vec<u64> = (1..13).into_par_iter().filter(|&seed| !can_form_over_six_hops(180, seed)).collect();
-    assert!(slow_seeds.len() <= 2, "no group after 180 s with seeds {slow_seeds:?}");
+fn thirty_members_form_a_group_over_six_hops() {
+    let slow_seeds: Vec<u64> = (1..25).into_par_iter().filter(|&seed| !can_form_over_six_hops(180, seed)).collect();
+    assert!(slow_seeds.is_empty(), "no group after 180 s with seeds {slow_seeds:?}");
 }
 
 #[test]
@@ -212,4 +222,20 @@ fn newcomers_join_over_two_lossy_hops_among_flooders() {
         fault = [{ at_s = 4, kind = 'join', count = 2 }]
         byzantine = [{ behavior = 'valid_flood', count = 5, at_s = 1 }]";
     assert_eq!(find_stalled_seed(settings, 12), None, "bug 430: no convergence 90 s after the load");
+}
+
+const SLOW_UNICAST_JOIN_SETTINGS: &str = "
+    duration_s = 10
+    drain_s = 90
+    group.members = 5
+    radio = { medium = 'shared_unicast', bitrate_bps = 250000, loss = 0.0, latency_ms = 150 }
+    load.transfers_per_s = 30
+    fault = [{ at_s = 3, kind = 'join', count = 5 }]";
+
+#[test]
+#[should_panic(expected = "bug 3480")]
+fn newcomers_join_beside_a_flooder_on_a_slow_shared_unicast_channel() {
+    assert_eq!(find_stalled_seed(SLOW_UNICAST_JOIN_SETTINGS, 2), None, "no convergence without a flooder");
+    let settings = format!("{SLOW_UNICAST_JOIN_SETTINGS}\nbyzantine = [{{ behavior = 'flood', count = 1, at_s = 5 }}]");
+    assert_eq!(find_stalled_seed(&settings, 6), None, "bug 3480: no convergence 90 s after the load");
 }

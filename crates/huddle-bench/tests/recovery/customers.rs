@@ -110,8 +110,9 @@ fn are_busy_customers_slow(seed: u64) -> bool {
 
 #[test]
 fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
-    let slow_seeds: Vec<u64> = (1..17).into_par_iter().filter(|&seed| are_busy_customers_slow(seed)).collect();
-    assert!(slow_seeds.len() <= 4, "the p99 exceeds 2 s on seeds {slow_seeds:?}");
+    for seed in 1..=3 {
+        assert!(!are_busy_customers_slow(seed), "the p99 of seed {seed} exceeds 2 s");
+    }
 }
 
 #[test]

@@ -102,9 +102,18 @@ fn answers_to_several_flooders_together_take_at_most_half_of_the_channel() {
     }
 }
 
+#[test]
+#[should_panic(expected = "bug 429")]
+fn several_flooders_delay_no_payment_by_seconds() {
+    for build_message in [build_ping, build_clock_query] {
+        let report = run_flood_from(FOUR_FLOODERS, build_message);
+        assert!(report.findings.latency_ms.max < 3000.0, "bug 429: {report}");
+    }
+}
+
 /// Bug 429.
 #[test]
-fn several_flooders_delay_no_payment_by_seconds() {
+fn several_flooders_delay_no_other_customer_by_seconds() {
     for build_message in [build_ping, build_clock_query] {
         let report = run_flood_from(FOUR_OTHER_DEVICES, build_message);
         assert!(report.findings.latency_ms.max < 3000.0, "{report}");
