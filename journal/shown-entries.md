@@ -46,11 +46,11 @@ In 2 of 300 seeds an entry was listed as `displaced` until its author returned. 
 
 Signing a displaced entry again after the store is current was not chosen: see [bug 2890](bugs/bug-2890-leave-dropped-returned-expenses.md).
 
-The kitty tester, a model, then found that a restored author who joined again signed an entry that its view had listed as `sender_closed`. Such an entry is now marked, and never signed.
+The kitty tester, a model, then found bugs 3561 to 3564, and that the runs which 0.5.0 had stored were not listed after an upgrade. A node now makes its stored runs known at each start.
 
 ## Costs
 
 - One row per held or shown entry, and while any row exists each new record is read once more.
 - A summary has about 11 more bytes for each of up to 8 accounts. At first it had them for every account with pending entries. With that, `partitions` cleared its backlog in 23.3, 11.1 and 12.6 s,
-  against 13.8, 9.6 and 13.9 s before. `crashes` had a p99 within 4% of the earlier one, and `kitty` was identical.
+  against 13.8, 9.6 and 13.9 s before. With 8 it took 17.5, 10.6 and 12.6 s. Both builds had other changes too, and the scenario missed its limit on stalls in all three. `crashes` had a p99 within 4% of the earlier one, and `kitty` was identical.
 - The random device simulation did not show any of these bugs in 2,000 seeds, even with the new oracle, because it rarely keeps a holder away for long. The directed tests do.

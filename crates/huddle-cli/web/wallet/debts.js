@@ -290,10 +290,11 @@ function checkShareFunds(group, amount) {
  */
 function createProvisionalRow(group, entry, key, hasBadge = true) {
   const { author, kind, amount, reference, expected_rejection: rejection } = entry;
+  const isDisplaced = rejection === "store_restored" && author.key !== group.status.key;
   const explanation =
     rejection === "log_unavailable"
       ? "Counts if the group confirmed it. This device has yet to fetch that record."
-      : rejection && `Not counted. ${describeReason(rejection)}`;
+      : rejection && `Not counted. ${describeReason(isDisplaced ? "displaced" : rejection)}`;
   return createRow({
     key,
     title: `${ENTRY_NOUNS[kind]} by ${formatParty(group, author)}`,

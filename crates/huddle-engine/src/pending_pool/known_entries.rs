@@ -1,6 +1,6 @@
 //! Remembers each pending entry that this node has received or shown, until the log has its result.
 //!
-//! Invariant: only a record with its account and tag removes an entry, or for a link, a link to its group in the ledger. So
+//! Invariant: only a record with its account, tag and content removes an entry, or for a link, a link to its group in the ledger. So
 //! whatever keeps an entry from being ordered, the debts list it, and:
 //! - A restored store signs those of its own account again. Each continued the account's chain in the ledger when it arrived, so
 //!   none has a result while the account has no unknown entry.
@@ -40,8 +40,9 @@ pub(crate) struct KnownEntry {
     conditions: Vec<Condition>,
     /// Whether the pool has had a signed run of it. Otherwise only its author can have it ordered.
     is_signed: bool,
-    /// Whether its account has been closed since. Views have then told its author to settle it, so it is never signed again.
-    has_outlived_account: bool,
+    /// Why it has ended without a record of its content: its account was closed, or its author has voided its tag. Views then tell
+    /// the members to settle it, so it is never signed again.
+    end_reason: Option<Rejection>,
     /// The log has no result of it below this position.
     searched_length: Position,
 }
@@ -100,12 +101,11 @@ impl KnownEntry {
     pub fn classify_omission(&self, ledger: &Ledger, account: AccountId) -> Omission {
         let account = ledger.get_account(account);
         let is_nonce_free = account.is_some_and(|account| account.next_nonce <= self.nonce);
-        match account {
+        match (self.end_reason, account) {
             _ if self.searched_length < ledger.log().length() && !is_nonce_free => Omission::LogUnavailable,
             _ if ledger.is_dissolved() => Omission::Rejected(Rejection::Dissolved),
-            _ if self.has_outlived_account => Omission::Rejected(Rejection::SenderClosed),
-            Some(account) if !account.is_open() => Omission::Rejected(Rejection::SenderClosed),
-            Some(_) if self.is_signed || !is_nonce_free => Omission::Displaced,
+            (Some(reason), _) => Omission::Rejected(reason),
+            (_, Some(_)) if self.is_signed || !is_nonce_free => Omission::Displaced,
             _ => Omission::AwaitsAuthor,
         }
     }
@@ -151,7 +151,7 @@ impl KnownEntries {
                 operation: operation.clone(),
                 conditions: run.iter_conditions(nonce).copied().collect(),
                 is_signed: true,
-                has_outlived_account: false,
+                end_reason: None,
                 searched_length: ledger.log().length(),
             };
             self.insert_entry(ledger, account.id, tag, entry);
@@ -166,7 +166,7 @@ impl KnownEntries {
             operation: record.operation.clone(),
             conditions: Vec::new(),
             is_signed: false,
-            has_outlived_account: false,
+            end_reason: None,
             searched_length: ledger.log().length(),
         };
         self.insert_entry(ledger, record.account, record.tag, entry);
@@ -217,9 +217,9 @@ impl KnownEntries {
         }
         let is_linked = |entry: &KnownEntry| find_link(&entry.operation).is_some_and(|(id, _)| ledger.has_link(&id));
         self.changed.extend(self.entries.extract_if(.., |_, entry| is_linked(entry)).map(|(key, _)| key));
-        for (&key @ (id, _), entry) in self.entries.iter_mut().filter(|(_, entry)| !entry.has_outlived_account) {
-            entry.has_outlived_account = ledger.get_account(id).is_some_and(|account| !account.is_open());
-            self.changed.extend(entry.has_outlived_account.then_some(key));
+        for (&key @ (id, _), entry) in self.entries.iter_mut().filter(|(_, entry)| entry.end_reason.is_none()) {
+            entry.end_reason = ledger.get_account(id).filter(|each| !each.is_open()).map(|_| Rejection::SenderClosed);
+            self.changed.extend(entry.end_reason.map(|_| key));
         }
         let mut min_start = 0;
         while let Some(start) = (self.entries.values().map(|entry| entry.searched_length))
@@ -237,9 +237,15 @@ impl KnownEntries {
     fn search_page(&mut self, ledger: &Ledger, store: &Store, start: Position) -> StoreResult<Position> {
         let page = store.read_log(start, Direction::Ascending, PAGE_LENGTH as usize)?;
         for (position, record) in page.iter().filter_map(|(position, record)| Some((position, record.as_entry()?))) {
-            if self.entries.get(&(record.account, record.tag)).is_some_and(|entry| entry.searched_length <= *position) {
-                self.remove_entry(record.account, record.tag);
+            let key = (record.account, record.tag);
+            let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.searched_length <= *position) else {
+                continue;
+            };
+            match record.operation {
+                Operation::Void { reason } => entry.end_reason = Some(reason),
+                _ => _ = self.entries.remove(&key),
             }
+            self.changed.insert(key);
         }
         let end = start + page.len() as u64;
         for (&key, entry) in self.entries.iter_mut().filter(|(_, entry)| (start..end).contains(&entry.searched_length))
@@ -303,7 +309,7 @@ impl KnownEntries {
         let mut entries = Vec::from_iter(own_entries.map(|(&(_, tag), entry)| (tag, entry)));
         if !entries.is_empty() {
             let known_tags = outbox.list_tags();
-            entries.retain(|(tag, entry)| !entry.has_outlived_account && !known_tags.contains(tag));
+            entries.retain(|(tag, entry)| entry.end_reason.is_none() && !known_tags.contains(tag));
         }
         entries.sort_by_key(|(_, entry)| entry.nonce);
         entries

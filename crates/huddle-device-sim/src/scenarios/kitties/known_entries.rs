@@ -396,6 +396,31 @@ fn link_of_a_member_that_continues_while_asleep_precedes_its_leave_or_dissolutio
     }
 }
 
+/// Bug 3563. The backup has the request without a nonce, so the restored store voids it.
+#[test]
+fn holder_lists_the_expense_that_its_restored_author_has_voided() {
+    let mut world = form_kitty(7);
+    world.save_backup(BEN);
+    world.submit_split(DEV, KITTY, "first", 2, &[DEV, EVE]);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[BEN], Some(2));
+    world.restore_backup(BEN);
+    world.submit_split(BEN, KITTY, "hotel", 40, &[ANN, BEN]);
+    world.save_backup(BEN);
+    world.set_partition(&[BEN, CLEO], Some(1));
+    world.advance_time(EXCHANGE_TIME);
+    assert_eq!(world.read_net(CLEO, BEN), (20, true));
+    world.set_partition(&[BEN], None);
+    world.stop_device(world.users[CLEO].device);
+    world.restore_backup(BEN);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[CLEO], None);
+    world.start_device(world.users[CLEO].device, None);
+    world.advance_time(TIMEOUT);
+    assert_eq!(world.read_net(CLEO, BEN), (0, false));
+    assert_eq!(world.list_omissions(CLEO), ["hotel: store_restored"]);
+}
+
 /// Bug 3460. Cleo holds Ben's link, and the others dissolve the kitty without both.
 #[test]
 fn holder_of_a_link_that_a_dissolution_has_overtaken_has_no_final_sum() {
