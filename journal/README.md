@@ -42,6 +42,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [From a join or wake to the first final payment](arrivals.md)
 - [The backlog after a heal or a mass return](backlog-after-outages.md)
 - [Where the time of a return goes](traces-of-returns.md)
+- [Returns on a fast, lossy channel](returns-on-a-fast-channel.md)
+- [Why payments to newcomers stayed unfinished](slow-joins.md)
 - [What a quiet group costs](quiet-groups.md)
 - [Refusing submissions under overload](overload.md)
 - [Voters that are short of CPU](cpu-shortage.md)
@@ -77,6 +79,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Settlement by obligation](settlement-by-obligation.md)
 - [Links between the groups of a kitty](links-between-groups.md)
 - [Pending requests without a quorum](pending-requests.md)
+- [Keeping every pending entry that a phone has shown](shown-entries.md)
 - [Expenses, sleeping phones and continuations](kitties.md)
 - [What the snapshot and the log hold](ledger-state.md)
 - [Entries state their intent](entry-intent.md)
@@ -121,8 +124,10 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Checks of the fixes to version 5](review-of-fixes-to-version-5.md)
 - [Review of the site harness's corrections](review-of-the-site-harness.md)
 - [Review of the tests that the flood and lateness work changed](review-of-flood-and-lateness-tests.md)
+- [Review of the tests that the fixes to pending entries and payouts changed](review-of-fixes-to-pending-entries-and-payouts.md)
 - [One driver for processes and simulation](simulator.md)
 - [Simulating whole devices](device-simulation.md)
+- [The oracles' exemptions](oracle-exemptions.md)
 - [The random campaign](campaign.md)
 - [The emulator's delivery threads](emulator-threads.md)
 - [A site without a coordinator](site-shards.md)

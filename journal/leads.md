@@ -4,9 +4,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- A phone that is killed just after it shows another member's pending entries can lack the last ones after its restart.
 - A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
-- Each failover stall numbers its orders from 000, so a vendor's list can have two recent orders of one number.
 - A restored joiner orders from the genesis roster before it checks its invite's pin (see bug 1771).
 
 ## Hangs and refusals
@@ -18,30 +16,22 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - In 2 of 6 shortened runs of `dishonest`, the group collapsed for 20 s when the double-spenders started, with a p99 of 80 s.
 - Syncs of 200 ms double a quiet group's events. UDP multicast has no filter for other groups' frames, as the emulator has.
 - A purchase that exceeds the customer's funds waits for a silent till instead of being refused.
-- A customer that returns to an idle stall after its deadline stays `unanswered` until a wake, a scan or a restart. If a closed stall lacks its quorum, a missing result or refund waits for settlement.
+- If a closed stall lacks its quorum, a missing result or refund waits for settlement.
 - `delete` of a visited stall only hides it. The wallet's home screen lists every visited stall, and a node's start reads every purchase.
 - 500,000 sales with long memos exceed the 256 MiB of a proof file. A restart loses a partial fetch of the sales index. A closed stall's staff send a beacon every 4 to 8 s for good.
 - A member that has left must join again to decline a share.
 - A group that is suddenly short of CPU nearly stalls for about 10 s. Behind an access point, a probe train may overflow its buffer.
 - Since the fix of 1160, a voter whose clock was set back is realigned later. The delay is not measured in large groups.
 - Device simulation seed 7002731 at `1ad6ec1f` waited 180 s for lost history, perhaps as in 433. The oracle now exempts such waits.
-- If every voter has lost its store and a joiner's invite pins a later checkpoint, the restored voter shows `renewal_needs_all_voters` for good.
 - Wrong repair symbols under forged addresses may make every peer a suspect, as invalid events did (950).
 - Seeds that their tests do not run miss the limits of 960 (seed 12: 2.2 s) and 961 (seed 11: 30.5 s).
-- On `shared_unicast`, repeated ids were once still pending 4 s after a dissolution.
-- A purchase that got `not_synced` on a full disk once had the reason `store_restored` after a restart, with no restore. Forty engine runs did not repeat it.
 - `delete` of a dissolved stall does not wait for customers that still fetch their history.
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
-- 4,096 payments under a customer's own price references expire the codes on display. A new code works.
-- A retained leaver in an idle group stayed in `leaving` for 60 s after the absent voter returned, until a payment.
-- One load run stopped with `too_few_intact_voters` after 2 of 5 stores were wiped. A pending change to four voters may explain it.
-- An invite that is passed during a storage fault may be dropped. The wait for the output lock ignores `--timeout`.
+- A group stops if 2 of 5 stores are wiped within a second of a third voter's sleep or leave, which makes it 2 of 4. The status may still show five voters (4 of 4 runs).
+- `retire-device` succeeds on a device that has just become the only voter, and does not name the group that cannot move.
+- The wait for the output lock ignores `--timeout`.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
-- A full disk still refuses `statement` if the failed commit holds a certified checkpoint above the last reported block.
-- On unicast with bound addresses, a sole host that moves with only its key cannot return if its old invite's addresses are dead. Nobody else can
-  invite, and the group stops (4 load runs).
-- If both members of a group of two run `retire-device` before either has moved, the group stops. A retired device runs again after a restart.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
 - With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable. The stall did not recur in 80 seeded engine runs of 20 outages each with such a build.
@@ -51,13 +41,11 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - On `shared_unicast`, probe trains follow turns, so a group with a period of seconds keeps the initial estimate of 250 kbit/s for minutes (campaign seed 44840535
   with 4 members). Answers to one flooder's pulls took three times that estimate (44840820).
 - One busy stall overestimated its channel 3.7 times, and had a p99 of 11 s.
-- In a dissolved group whose founder is gone, a second voter with a gap shows `catching_up` for 14 s after each restart.
 
 ## Tests
 
 - The device simulation's random steps have no collector, block list, quota, channel fault or cancelled pending expense. Its `debts` and `failover` oracles have no seeded bug. No site run tests failover.
 - Bugs 1751, 1752, 1754 to 1758 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1470 to 1475, 1660 and 1661 never ran against the unfixed code.
-- `money/vendors.rs`, `money/roles.rs` and `node/customers.rs` each have a test that a till's pause of 1.5 s can turn into a failover, as in bug 1690.
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,
   470 and 472 had only random runs.
