@@ -9,7 +9,10 @@ use crate::frame::{Body, CHUNK_OVERHEAD_BYTES, Channel, Frame, Hello, Message, S
 use crate::transfer::{Reassembly, iter_chunks};
 use crate::{Request, Response};
 
+/// How many polled sessions an offer keeps.
 const MAX_SESSIONS: usize = 4;
+/// A separate limit, so that the sessions of earlier runs displace no offer.
+const MAX_UNPOLLED_SESSIONS: usize = 8;
 /// Anyone can replay a hello, so these bound the offers and the signature checks. The interval applies to each source, so
 /// that one station cannot use up a collector's offers.
 const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(200);
@@ -120,10 +123,11 @@ impl Server {
         self.seed = Hash::compute("huddle/collection-seed", &self.seed);
         let ephemeral_key = derive_exchange_key(secret);
         let channel = Channel::derive((secret, &hello.grant.key), (&hello, &ephemeral_key), destination)?;
-        if self.sessions.len() == MAX_SESSIONS {
-            let oldest_index = (0..MAX_SESSIONS).min_by_key(|&index| self.sessions[index].polled_at)?;
-            self.sessions.remove(oldest_index);
-        }
+        // The sort is stable, so the unpolled sessions come first, in the order of their offers.
+        self.sessions.sort_by_key(|session| session.polled_at);
+        let unpolled_count = self.sessions.partition_point(|session| session.polled_at.is_none());
+        self.sessions.drain(unpolled_count..unpolled_count.max(self.sessions.len().saturating_sub(MAX_SESSIONS)));
+        self.sessions.drain(..(unpolled_count + 1).saturating_sub(MAX_UNPOLLED_SESSIONS));
         let state = CallState::Running;
         self.sessions.push(Session { hello, ephemeral_key, channel, polled_at: None, sequence: 0, call: 0, state });
         Some(Frame::Offer { nonce, ephemeral_key }.to_transmit(destination))

@@ -281,3 +281,23 @@ fn device_that_misses_each_long_frame_stops_counting_as_active() {
     site.continue_collector(&mut collector, 320, 0..0);
     assert_eq!([collector.count_active_devices(site.now), collector.count_unfinished_devices()], [0, 1]);
 }
+
+/// Bug 3335. The sessions of earlier runs fill the table, and each collector repeats its hello before it polls.
+#[test]
+fn two_new_collectors_keep_their_offers() {
+    let mut site = Site::new(0, 1400, 1, 100);
+    for _ in 0..4 {
+        let reports = site.run_collector(issue_collector(), BlockList::default(), 30, 0..0);
+        site.assert_collected(&reports, 0);
+    }
+    let hellos = [1, 2].map(|source| {
+        (source, site.create_collector(issue_collector(), BlockList::default()).handle_timeout(site.now).remove(0))
+    });
+    let [first_offers, second_offers] = [1, 2].map(|delay_s| {
+        hellos.each_ref().map(|(source, hello)| {
+            let (now, frame) = (site.now + Duration::from_secs(delay_s), (PeerId(*source), &hello.payload[..]));
+            site.staff[0].server.handle_frame(now, frame, |_| true, &DirectVerifier).0.remove(0).payload
+        })
+    });
+    assert_eq!(first_offers, second_offers);
+}
