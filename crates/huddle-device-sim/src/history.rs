@@ -90,6 +90,8 @@ pub struct History {
     /// The sales that each user's devices have shown as timely, or have accepted.
     pub served_sales: BTreeSet<(UserId, GroupIndex, u64)>,
     pub priced_sales: Vec<PricedSale>,
+    /// The owner and the wall clock's offset of each start of a device.
+    pub clock_offsets_ms: Vec<(UserId, i64)>,
     /// The users whose wall clock a fault has stepped.
     pub stepped_users: BTreeSet<UserId>,
     /// Whether any device has displayed a late sale that it refunds automatically.

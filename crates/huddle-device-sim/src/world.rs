@@ -267,6 +267,7 @@ impl World {
             commit_latency: self.choose_duration(1..30),
             clock_offset_ms: self.rng.random_range(-2000..2000),
         });
+        self.history.clock_offsets_ms.push((self.devices[device].owner, environment.clock_offset_ms));
         let directory = self.devices[device].directory.clone();
         let config =
             NodeConfig { quota_bytes: self.devices[device].quota_bytes, ..disk::build_node_config(&directory) };

@@ -5,12 +5,12 @@ use std::time::Duration;
 use huddle_engine::{EntryView, Request, Status};
 use huddle_types::Instant;
 
-use crate::world::{DeviceId, GroupIndex, World};
+use crate::world::{DeviceId, GroupIndex, UserId, World};
 
-/// Two devices' clocks differ by up to 4 s, and a customer's reading of the stall's is older by a frame's delay.
-const CLOCK_ERROR: Duration = Duration::from_millis(4250);
-/// The clocks are compared in whole seconds, which only delays a mark.
-const ROUNDING_ERROR: Duration = Duration::from_secs(1);
+/// A customer's reading of the stall's clock is older by a frame's delay, and clocks and timeouts count whole seconds.
+const READING_ERROR: Duration = Duration::from_millis(1250);
+/// The most by which two devices' clocks differ.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(4);
 
 /// A price code that a customer has paid.
 pub struct PricedSale {
@@ -43,13 +43,20 @@ pub fn record_purchase(world: &mut World, index: usize, group: GroupIndex) {
     }
 }
 
+/// Returns the greatest difference between any two clocks that the staff of `group` have had.
+fn measure_clock_skew(world: &World, group: GroupIndex) -> Duration {
+    let is_staff = |(user, _): &&(UserId, i64)| world.users[*user].vendor == world.groups[group].vendor;
+    let offsets = world.history.clock_offsets_ms.iter().filter(is_staff).map(|&(_, offset_ms)| offset_ms);
+    Duration::from_millis(offsets.clone().max().unwrap_or(0).abs_diff(offsets.min().unwrap_or(0)))
+}
+
 pub fn record_status(world: &mut World, device: DeviceId, group: GroupIndex, status: &Status) {
-    let now = world.scheduler.get_time();
+    let (now, skew) = (world.scheduler.get_time(), measure_clock_skew(world, group));
     for sale in world.history.priced_sales.iter_mut().filter(|sale| (sale.seller, sale.group) == (device, group)) {
         let Some(deadline) = sale.deadline else { continue };
-        if now + CLOCK_ERROR < deadline {
+        if now + skew + READING_ERROR < deadline {
             sale.timely_length = status.log_head.length;
-        } else if now > deadline + CLOCK_ERROR + ROUNDING_ERROR {
+        } else if now > deadline + MAX_CLOCK_SKEW + READING_ERROR {
             sale.overdue_length.get_or_insert(status.log_head.length);
         }
     }
