@@ -109,6 +109,8 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
         world.history.forget_intents(user);
         if world.users[user].device != device {
             world.stop_device(device);
+            // It may have opened a failover stall, of which it held the only vote.
+            update_store_facts(world, |facts| facts.record_loss(user));
         }
     });
     Some(())

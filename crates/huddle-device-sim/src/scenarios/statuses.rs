@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use huddle_engine::Engine;
-use huddle_node::Group;
+use huddle_node::{Group, PurchaseOptions};
+use huddle_radio::RadioConfig;
 
 use super::rosters::{KITTY, STEP_INTERVAL, create_kitty};
-use super::shop::{NEW_ID, STALL, Shop};
+use super::shop::{NEW_ID, STALL, STANDBY, Shop};
 use crate::actions::stalls::publish_codes;
 
 /// Bug 3365. The roster that the member showed before its sleep would have a quorum.
@@ -47,5 +48,22 @@ fn balance_is_current_after_a_wake_however_many_stalls_of_the_vendor_were_visite
         shop.world.run_on_group(shop.customer, stall, Group::wake);
         shop.world.advance_time(Duration::from_secs(1));
         assert!(shop.world.run_on_group(shop.customer, stall, Group::get_balance).is_current, "stall{stall}");
+    }
+}
+
+/// The ledger takes a voter's last event before an idle period of about 10 s for a slow clock, and sets that clock ahead.
+#[test]
+#[should_panic(expected = "bug 3427")]
+fn voter_marks_no_timely_sale_as_late_after_an_idle_period() {
+    for (seed, idle_s) in (0..8).flat_map(|seed| [8, 9, 10].map(|idle_s| (seed, idle_s))) {
+        let mut shop = Shop::open_with_radio(seed, RadioConfig { loss: 0.0, ..RadioConfig::default() }, 4, &[5000]);
+        (0..4).for_each(|user| shop.set_clock_offset(user, if user == STANDBY { -2000 } else { 0 }));
+        for index in 0..8 {
+            let (code, options) =
+                (shop.create_price_code(STANDBY, 1), PurchaseOptions { timeout_s: Some(8), ..NEW_ID });
+            assert_eq!(shop.buy(&code, &format!("order{index}"), 1, options), "applied");
+            shop.advance_seconds(idle_s);
+            assert_eq!(shop.list_flagged_sales(STANDBY), [], "bug 3427: seed {seed}, idle_s {idle_s}");
+        }
     }
 }
