@@ -57,5 +57,5 @@ The record was first as strict as the table of weights, and was widened only whe
 | 510027843 | A second device's `Resume` that is ordered after it has stopped. Only `store_replaced` on a key that has had such a fault shows that. |
 | 510051164 | A failover stall that a second device opened before it stopped |
 
-The first check of late marks took the deadline from the first call, which the device may refuse, and allowed only half of the 4 s by which two simulated clocks differ. A fixed 4.25 s then failed in seed 510042322,
-because the remaining timeout is rounded down too, and 5.25 s would have left no timely sale to check. The check now uses the staff's actual skew.
+The first check of late marks took the deadline from the first call, which the device may refuse, and allowed only half of the 4 s by which two simulated clocks differ. When seed 510042322 then failed, the
+rounding of timeouts was blamed, and the check was changed to use the staff's actual skew. The seed still failed: it is [bug 3427](bugs/bug-3427-idle-period-sets-a-voters-clock-ahead.md).
