@@ -34,6 +34,8 @@ pub struct DebtReport {
     pub(crate) final_length: u64,
     /// The entries after those.
     pub(crate) provisional_entries: Vec<EntryRow>,
+    /// The cancellations among those that have no tag, each with its sender. They repeat one of another group.
+    pub(crate) repeated_cancellations: Vec<(PublicKey, Option<CarriedEntry>)>,
     /// The other members' entries among those that have no position, each with its author.
     pub(crate) foreign_records: Vec<(PublicKey, EntryRecord)>,
     /// The links that this node has received and `debts` lacks: each group, its generation and the sender.
@@ -74,6 +76,7 @@ impl DebtReport {
             is_current: true,
             final_length: u64::MAX,
             provisional_entries: Vec::new(),
+            repeated_cancellations: Vec::new(),
             foreign_records: Vec::new(),
             unapplied_links: Vec::new(),
             undecided_requests: Vec::new(),

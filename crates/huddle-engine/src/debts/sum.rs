@@ -101,11 +101,19 @@ impl ViewBuilder<'_> {
         }
     }
 
-    /// An entry without a tag only repeats a cancellation of another group, which a sum of several groups has already.
+    /// Returns whether the sum already has each cancellation that `author` is repeating in the group of `report`.
+    fn has_repeated_cancellations(&self, report: &DebtReport, author: &PublicKey) -> bool {
+        let others = Vec::from_iter(self.reports.iter().filter(|other| other.debts.group != report.debts.group));
+        let is_summed = |entry: &CarriedEntry| others.iter().any(|other| other.debts.has_carried_entry(author, entry));
+        let mut cancellations = report.repeated_cancellations.iter().filter(|(sender, _)| sender == author);
+        cancellations.all(|(_, entry)| entry.as_ref().is_some_and(is_summed))
+    }
+
+    /// An entry without a tag only repeats a cancellation of another group, and so may have no further effect.
     fn list_provisional_entries(&self) -> Vec<ProvisionalEntryView> {
         let rows =
             self.reports.iter().flat_map(|report| report.provisional_entries.iter().map(move |row| (report, row)));
-        rows.filter(|(_, row)| row.tag != EntryTag::NONE || self.reports.len() == 1)
+        rows.filter(|(report, row)| row.tag != EntryTag::NONE || !self.has_repeated_cancellations(report, &row.author))
             .map(|(report, row)| self.build_row(report, row))
             .collect()
     }

@@ -47,7 +47,11 @@ impl GroupReader<'_> {
                 Some(account) => Some(account.key),
                 None => self.node.get_account_label(entry.account)?.key,
             };
-            report.provisional_entries.extend(author.and_then(|author| EntryRow::from_entry(author, entry)));
+            let Some(row) = author.and_then(|author| EntryRow::from_entry(author, entry)) else { continue };
+            if row.tag == EntryTag::NONE {
+                report.repeated_cancellations.push((row.author, build_carried_entry(self.node.ledger, &ledger, entry)));
+            }
+            report.provisional_entries.push(row);
         }
         report.provisional_entries.extend(invalid_requests);
         let foreign_entries = entries.iter().filter(|entry| entry.account != self.node.get_own_id());

@@ -320,3 +320,17 @@ fn closing_statement_of_a_leaver_waits_for_the_end_of_the_log_while_a_member_ser
         assert_eq!(world.sum_statements(&[(BEN, KITTY), (BEN, continuation)]).is_provisional, is_cut_off);
     }
 }
+
+/// Bug 3467. Ann sums two groups, and lacks the one in which Ben has declined.
+#[test]
+fn repeated_decline_is_listed_unless_the_sum_has_its_original() {
+    let mut world = lose_quorum_after_split();
+    world.set_partition(&[BEN], Some(2));
+    world.continue_kitty(ANN, KITTY);
+    let continuation = world.continue_kitty(BEN, KITTY);
+    cancel_expense(&mut world, BEN, continuation);
+    world.set_partition(&[BEN], Some(1));
+    world.advance_time(TIMEOUT);
+    let entry_counts = [ANN, BEN].map(|reader| world.read_debts(reader, KITTY).provisional_entries.len());
+    assert_eq!((world.read_net(ANN, BEN), entry_counts), ((0, true), [1, 0]));
+}
