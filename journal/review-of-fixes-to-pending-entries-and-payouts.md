@@ -40,3 +40,5 @@ The review was by reading; no test was run. No CI script or seeded bug changed. 
 | Browser: `continuations.test.js`, `debts.test.js` | As strict | A heading and a comment. |
 
 The fix of bug 3361 has no test in the repository.
+
+Afterwards, `takings_model.rs` got the upper bound after the later batch, and runs both variants of two stalls on each seed.

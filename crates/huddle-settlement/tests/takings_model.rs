@@ -363,7 +363,12 @@ impl Scenario {
             assert_no_second_payment(unpaid);
             self.has_transfer_list = true;
             self.run_batch(true);
-            assert_no_second_payment(self.list_unpaid_amounts());
+            let unpaid = self.list_unpaid_amounts();
+            assert_no_second_payment(unpaid);
+            assert!(
+                self.model.founder_top_ups > 0 || unpaid.iter().sum::<i128>() <= expected_total,
+                "the reserve is not paid: {unpaid:?} of {expected_total}; {context}"
+            );
             assert!((0..ACCOUNT_COUNT).all(|index| self.get_reserved_total(index) == 0), "{context}");
         }
         borne
@@ -442,12 +447,12 @@ fn run_with_receipts(rng: &mut StdRng, index: u64, context: &str) -> Scenario {
 #[test]
 fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded() {
     let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
+    for (seed, is_swapped) in (0..seed_count).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let stalls = [0, 1].map(|index| run_with_receipts(&mut rng, index, &format!("seed {seed}")));
         let (mut joint, batch_count) =
             (Scenario::new(0, true), stalls.iter().map(|stall| stall.batch_files.len()).max().unwrap());
-        joint.swapped_group = (seed % 2 == 1).then(|| *stalls[1].stall.ledger.group());
+        joint.swapped_group = is_swapped.then(|| *stalls[1].stall.ledger.group());
         for number in 1..=batch_count {
             let list_files = |stall: &Scenario| {
                 let end = stall.batch_files.len() - usize::from(number < batch_count);
