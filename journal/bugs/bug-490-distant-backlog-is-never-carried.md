@@ -46,4 +46,4 @@ with or without three wiped stores. But p99 was 22 to 53 s in all eight runs, an
 - A distant customer that has lost its store needs its whole history, which customers do not keep. On seed 10 its 43 payments lapsed.
 - An idle customer that hears no voter stops sending, so it stays behind until it pays again.
 
-**Tests.** `customers_with_a_ledger_pay_within_20_s_over_two_hops` passes. `customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores` allows 10 s on 8 seeds, and is expected to fail.
+**Tests.** `customers_with_a_ledger_pay_within_20_s_over_two_hops` passes. `customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores` allows 10 s on 16 seeds, and is expected to fail.

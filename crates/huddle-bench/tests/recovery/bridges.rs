@@ -73,7 +73,7 @@ fn customers_with_a_ledger_pay_within_20_s_over_two_hops() {
 #[should_panic(expected = "bug 490")]
 fn customers_with_a_ledger_pay_within_seconds_over_two_hops_after_wiped_stores() {
     let faults = "fault = [{ at_s = 10, kind = 'wipe_disk', count = 3, spread_s = 20, duration_s = 1 }]";
-    let reports: Vec<Report> = (1..9).into_par_iter().map(|seed| run_distant_customers(faults, seed)).collect();
+    let reports: Vec<Report> = (1..17).into_par_iter().map(|seed| run_distant_customers(faults, seed)).collect();
     for report in &reports {
         assert!(
             report.findings.transfers.pending == 0 && report.findings.latency_ms.p99 < 10_000.0,
