@@ -109,4 +109,5 @@ pub fn close_stalls(world: &mut World) {
         let message = format!("{} has not dissolved on {}", world.format_group(group), world.format_device(device));
         world.report_violation("convergence", message);
     }
+    wait_for_convergence(world);
 }

@@ -197,6 +197,8 @@ fn check_closing_device(world: &World, device: DeviceId, group: GroupIndex, stat
     let problem = match status.phase {
         Phase::Halted => return Verdict::Converged,
         _ if status.pending_count > 0 => "has pending submissions after the dissolution",
+        // A voter that shows the last entry has yet to certify it, so no device may be in `Dissolved` yet.
+        Phase::Voting if !has_store_loss(world, group) => return Verdict::Diverged("has not closed the group"),
         _ if !has_ended && !status.is_customer => "has not learned of the dissolution",
         _ => return Verdict::Converged,
     };
