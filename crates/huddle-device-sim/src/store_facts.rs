@@ -10,6 +10,8 @@ use crate::world::{DeviceId, GroupIndex, UserId, World};
 /// The weights in a renewal (`docs/protocol/recovery.md`) of the device that held a voter id, and of its retired store.
 const HOLDER_WEIGHT: usize = 2;
 const RETIRED_WEIGHT: usize = 1;
+/// A stall's roster with fewer voters is about to shrink to one of them.
+const MIN_STALL_VOTER_COUNT: usize = 4;
 
 /// The device that can vouch for a user's voter id.
 #[derive(Clone, Copy)]
@@ -129,5 +131,10 @@ pub fn list_pending_rosters(world: &World, group: GroupIndex) -> Vec<Vec<PublicK
         voters.extend(is_addition.then_some(key));
         Some(voters.clone())
     };
-    requests.into_iter().scan(world.groups[group].roster.1.clone(), apply_request).collect()
+    let (voters, is_stall) = (&world.groups[group].roster.1, world.groups[group].vendor.is_some());
+    let mut rosters = Vec::from_iter(requests.into_iter().scan(voters.clone(), apply_request));
+    if is_stall && voters.len() < MIN_STALL_VOTER_COUNT {
+        rosters.extend(voters.iter().map(|&till| vec![till]));
+    }
+    rosters
 }
