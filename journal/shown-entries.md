@@ -46,7 +46,7 @@ In 2 of 300 seeds an entry was listed as `displaced` until its author returned. 
 
 Signing a displaced entry again after the store is current was not chosen: see [bug 2890](bugs/bug-2890-leave-dropped-returned-expenses.md).
 
-The kitty tester, a model, then found bugs 3561 to 3564, and that the runs which 0.5.0 had stored were not listed after an upgrade. A node now makes its stored runs known at each start.
+The kitty tester, a model, then found bugs 3561 to 3566, and that the runs which 0.5.0 had stored were not listed after an upgrade. A node now makes its stored runs known at each start.
 
 ## Costs
 

@@ -194,6 +194,14 @@ impl PendingPool {
         self.runs.iter().map(|(&(account, _), run)| (account, &run.entries))
     }
 
+    /// Lists the links that `own_key` must sign, because their senders' runs cannot apply them.
+    pub fn list_orphaned_links(&mut self, ledger: &Ledger, own_key: PublicKey) -> Vec<Operation> {
+        self.prune_runs(ledger);
+        self.known_entries.list_orphaned_links(ledger, own_key, |account, link| {
+            self.runs.range(get_key_range(account)).any(|(_, run)| run.entries.operations.contains(link))
+        })
+    }
+
     /// Returns whether it holds a run that `ledger` can execute, of another account than `own_account`.
     pub fn has_foreign_runs(&mut self, ledger: &Ledger, own_account: AccountId) -> bool {
         self.prune_runs(ledger);

@@ -38,8 +38,8 @@ pub(crate) struct KnownEntry {
     pub nonce: Nonce,
     pub operation: Operation,
     conditions: Vec<Condition>,
-    /// Whether the pool has had a signed run of it. Otherwise only its author can have it ordered.
-    is_signed: bool,
+    /// Whether the pool has had a signed run of it, or another chain has executed. Otherwise its author may still send it.
+    is_displaced_if_dropped: bool,
     /// Why it has ended without a record of its content: its account was closed, or its author has voided its tag. Views then tell
     /// the members to settle it, so it is never signed again.
     end_reason: Option<Rejection>,
@@ -105,7 +105,7 @@ impl KnownEntry {
             _ if self.searched_length < ledger.log().length() && !is_nonce_free => Omission::LogUnavailable,
             _ if ledger.is_dissolved() => Omission::Rejected(Rejection::Dissolved),
             (Some(reason), _) => Omission::Rejected(reason),
-            (_, Some(_)) if self.is_signed || !is_nonce_free => Omission::Displaced,
+            (_, Some(_)) if self.is_displaced_if_dropped || !is_nonce_free => Omission::Displaced,
             _ => Omission::AwaitsAuthor,
         }
     }
@@ -127,7 +127,9 @@ impl KnownEntries {
 
     fn insert_entry(&mut self, ledger: &Ledger, account: AccountId, tag: EntryTag, entry: KnownEntry) {
         let Some(key) = find_identity(tag, &entry.operation).map(|identity| (account, identity)) else { return };
-        let is_known = |known: &KnownEntry| known.nonce == entry.nonce && known.is_signed >= entry.is_signed;
+        let is_known = |known: &KnownEntry| {
+            known.nonce == entry.nonce && known.is_displaced_if_dropped >= entry.is_displaced_if_dropped
+        };
         if self.entries.get(&key).is_some_and(is_known)
             || find_link(&entry.operation).is_some_and(|(group, _)| ledger.has_link(&group))
         {
@@ -150,7 +152,7 @@ impl KnownEntries {
                 nonce,
                 operation: operation.clone(),
                 conditions: run.iter_conditions(nonce).copied().collect(),
-                is_signed: true,
+                is_displaced_if_dropped: true,
                 end_reason: None,
                 searched_length: ledger.log().length(),
             };
@@ -165,7 +167,7 @@ impl KnownEntries {
             nonce: record.nonce,
             operation: record.operation.clone(),
             conditions: Vec::new(),
-            is_signed: false,
+            is_displaced_if_dropped: false,
             end_reason: None,
             searched_length: ledger.log().length(),
         };
@@ -233,10 +235,29 @@ impl KnownEntries {
         Ok(())
     }
 
+    /// Marks the entries that follow one whose nonce `record`, at `position`, has consumed with another tag.
+    fn mark_displaced_entries(&mut self, position: Position, record: &EntryRecord) {
+        let is_pending = |entry: &KnownEntry| entry.searched_length <= position && entry.nonce != UNSIGNED_NONCE;
+        let is_displaced = |(&(_, tag), entry): (&EntryKey, &KnownEntry)| {
+            is_pending(entry)
+                && entry.nonce == record.nonce
+                && Some(tag) != find_identity(record.tag, &record.operation)
+        };
+        if self.iter_account(record.account).any(is_displaced) {
+            for (&key, entry) in
+                self.entries.iter_mut().filter(|(key, entry)| key.0 == record.account && is_pending(entry))
+            {
+                entry.is_displaced_if_dropped = true;
+                self.changed.insert(key);
+            }
+        }
+    }
+
     /// Searches one page of the log from `start`, and returns its end.
     fn search_page(&mut self, ledger: &Ledger, store: &Store, start: Position) -> StoreResult<Position> {
         let page = store.read_log(start, Direction::Ascending, PAGE_LENGTH as usize)?;
         for (position, record) in page.iter().filter_map(|(position, record)| Some((position, record.as_entry()?))) {
+            self.mark_displaced_entries(*position, record);
             let key = (record.account, record.tag);
             let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.searched_length <= *position) else {
                 continue;
@@ -282,12 +303,17 @@ impl KnownEntries {
         })
     }
 
-    /// Lists, as links of `own_key`, those that `ledger` lacks and that are unsigned, or whose senders are closed or have consumed
-    /// their nonces.
-    pub fn list_orphaned_links(&self, ledger: &Ledger, own_key: PublicKey) -> Vec<Operation> {
+    /// Lists, as links of `own_key`, those that `ledger` lacks and that no run can apply. `is_held` tells whether the pool has a run
+    /// of an account with an operation.
+    pub(super) fn list_orphaned_links(
+        &self,
+        ledger: &Ledger,
+        own_key: PublicKey,
+        is_held: impl Fn(AccountId, &Operation) -> bool,
+    ) -> Vec<Operation> {
         let is_orphaned = |&(&(id, _), entry): &(&EntryKey, &KnownEntry)| {
-            entry.nonce == UNSIGNED_NONCE
-                || ledger.get_account(id).is_none_or(|account| !account.is_open() || account.next_nonce > entry.nonce)
+            find_link(&entry.operation).is_some()
+                && !(ledger.get_account(id).is_some_and(Account::is_open) && is_held(id, &entry.operation))
         };
         let links = self.entries.iter().filter(is_orphaned).filter_map(|(_, entry)| find_link(&entry.operation));
         let links = links.filter(|(group, _)| !ledger.has_link(group));

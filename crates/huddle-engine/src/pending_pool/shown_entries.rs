@@ -58,9 +58,11 @@ impl PendingPool {
             runs.sort_by_key(|run| run.entries.first_nonce);
             while runs.pop_if(|run| !run.entries.operations.iter().any(affects_debts)).is_some() {}
             for run in runs {
-                self.insert_run(ledger, run.clone(), Nonce::from(u32::MAX), |run| {
-                    run.verify(ledger.group(), context.verifier)
-                });
+                let is_authentic = |run: &SignedEntries| run.verify(ledger.group(), context.verifier);
+                let head = self.insert_run(ledger, run.clone(), Nonce::from(u32::MAX), is_authentic);
+                if let Some((head, account)) = head.zip(ledger.find_account(&run.key)) {
+                    self.known_entries.add_run(ledger, account, head, &run.entries);
+                }
             }
         }
     }

@@ -421,6 +421,57 @@ fn holder_lists_the_expense_that_its_restored_author_has_voided() {
     assert_eq!(world.list_omissions(CLEO), ["hotel: store_restored"]);
 }
 
+/// Bug 3565. The link's nonce is beyond those that the restored store consumes.
+#[test]
+fn holder_signs_a_link_that_its_restored_sender_has_displaced() {
+    let mut world = hold_expense_out_of_range();
+    world.set_partition(&[BEN], Some(1));
+    (0..8).for_each(|index| world.submit_transfer(BEN, &format!("pay{index}"), ANN, 1));
+    let continuation = world.continue_kitty(BEN, KITTY);
+    world.advance_time(EXCHANGE_TIME);
+    world.set_partition(&[BEN], None);
+    [BEN, CLEO].into_iter().for_each(|user| world.stop_device(world.users[user].device));
+    // The state directory of another device does not know of the continuation.
+    let (old_device, new_device) = (world.users[BEN].device, world.add_device(BEN));
+    crate::disk::restore_backup(&world.devices[old_device].directory, &world.devices[new_device].directory);
+    world.users[BEN].device = new_device;
+    world.start_device(new_device, None);
+    world.advance_time(TIMEOUT);
+    world.set_partition(&[CLEO], None);
+    world.start_device(world.users[CLEO].device, None);
+    world.advance_time(TIMEOUT);
+    let missing_groups = world.sum_statements(&[(ANN, KITTY)]).missing_groups;
+    assert_eq!(Vec::from_iter(missing_groups.iter().map(|each| each.group_id)), [world.groups[continuation].id]);
+    assert_eq!(missing_groups[0].named_by.as_ref().unwrap().key, Some(world.users[CLEO].key));
+}
+
+/// Bug 3566. Ann counts four payments or expenses from Ben's events, whose nonces his restored store consumes only in part.
+#[test]
+fn entries_of_a_dropped_event_await_no_author_that_has_displaced_them() {
+    for is_payment in [false, true] {
+        let mut world = form_kitty(7);
+        world.save_backup(BEN);
+        world.submit_split(DEV, KITTY, "first", 2, &[DEV, EVE]);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[ANN, BEN], Some(1));
+        for id in ["a", "b", "c", "d"] {
+            match is_payment {
+                true => world.submit_transfer(BEN, id, ANN, 1),
+                false => world.submit_split(BEN, KITTY, id, 1, &[ANN]),
+            }
+        }
+        world.step_until(|world| world.read_net(ANN, BEN).0.abs() == 4);
+        world.set_partition(&[BEN], None);
+        world.restore_backup(BEN);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[ANN], None);
+        world.advance_time(TIMEOUT);
+        let omissions = world.list_omissions(ANN);
+        assert!(omissions.len() == 4 && omissions.iter().all(|each| each.ends_with("displaced")), "{omissions:?}");
+        assert_eq!(world.read_net(ANN, BEN), (0, false));
+    }
+}
+
 /// Bug 3460. Cleo holds Ben's link, and the others dissolve the kitty without both.
 #[test]
 fn holder_of_a_link_that_a_dissolution_has_overtaken_has_no_final_sum() {
