@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use huddle_bench::backend::NodeId;
+use huddle_bench::history::Payment;
 use huddle_bench::report::Report;
 use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::run_scenario;
@@ -101,4 +103,41 @@ fn idle_voters_behind_a_customer_order_a_transfer_within_seconds() {
     latencies.sort_unstable();
     let [p50, p90] = [50, 90].map(|percentile| latencies[latencies.len() * percentile / 100]);
     assert!(p50 < Duration::from_secs(7) && p90 < Duration::from_secs(14), "p50 is {p50:?}, and p90 {p90:?}");
+}
+
+/// Returns the slowest of five payments of a customer whom only another customer hears. With `is_one_way` it still hears the till.
+fn measure_unheard_customer(is_one_way: bool, seed: u64) -> Duration {
+    let mut group = TestGroup::form_stall(1, 2, 0.0, seed);
+    group.run_for(3.0);
+    group.0.backend.set_delivery_filter(Some(Box::new(move |delivery| {
+        let link = (delivery.source.0, delivery.receiver.0);
+        (link != (2, 0) && (is_one_way || link != (0, 2))).then_some(Duration::ZERO)
+    })));
+    let latencies = (0..5).map(|index| {
+        group.run_for(2.0);
+        let (submitted_at, deadline) = (group.0.get_time(), group.0.get_time() + Duration::from_secs(40));
+        let payment = Payment { payer: NodeId(2), payee: NodeId(0), amount: 1 + index };
+        let id = group.0.groups_mut()[0].submit_transfer(payment);
+        group.run_for(0.05);
+        while group.0.groups()[0].analysis().is_pending(id) && group.0.get_time() < deadline {
+            group.run_for(0.1);
+        }
+        group.0.get_time() - submitted_at
+    });
+    latencies.max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "bug 3580")]
+fn customer_that_hears_the_till_without_being_heard_pays_through_another() {
+    let measure_median = |is_one_way| {
+        let mut latencies = Vec::from_iter((1..=15).map(|seed| measure_unheard_customer(is_one_way, seed)));
+        latencies.sort_unstable();
+        latencies[latencies.len() / 2]
+    };
+    const MAX_LATENCY: Duration = Duration::from_secs(20);
+    let latency = measure_median(false);
+    assert!(latency < MAX_LATENCY, "without any link to the till, the median is {latency:?}");
+    let latency = measure_median(true);
+    assert!(latency < MAX_LATENCY, "bug 3580: the median is {latency:?}");
 }
