@@ -4,6 +4,8 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
+- With [a change that was undone](returns-on-a-fast-channel.md#why-it-was-undone), one of two phones lacked a pending expense 5 s after a kill. That change may only have redrawn the test.
+- `payout --final` can pay a reserved amount again if the operator has paid it by hand.
 - A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
 - A restored joiner orders from the genesis roster before it checks its invite's pin (see bug 1771).
 

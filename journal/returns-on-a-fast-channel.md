@@ -1,5 +1,7 @@
 # Returns on a fast, lossy channel
 
+**The change that this entry measures is `5c05f4ee`, and [is not in the code](#why-it-was-undone).**
+
 ## Problem
 
 In [bug 3240](bugs/bug-3240-stream-starves-on-a-fast-channel.md), twelve of 80 voters pause for 1.5 s at 6 Mbit/s and 37% loss, and need 10 s or more to return. Figures are simulated, in seconds, and one run per seed.
@@ -56,6 +58,28 @@ The slowest arrival of one build varies by about 2 s between seeds. Ignoring a f
 Seeds 1 and 2 were used for tuning, and so was seed 3 with a shorter load.
 
 The cost is the longer period while a member syncs, which real nodes have anyway, and more collisions beside the faster stream. The slowest unaffected payments fall in the second in which the period changes.
+
+## Why it was undone
+
+The whole change failed four tests of the full suite. A build with a switch for each part found one part behind each of three.
+
+| Test | With the part | Without | Part |
+| --- | --- | --- | --- |
+| Sixteen busy customers, seed 3: p99 | 5.5 | 1.9 | The fix of bug 3402 |
+| Batched reads on a contended channel: p99 | 1.55 | Under 1.5 | Three earlier rosters in the anchors |
+| A flood of forks by 26 of 80, seed 5 | No convergence in 25 s | p99 10.4 | Turns lose the least charge |
+| `every_phone_sees_every_expense_although_only_two_are_ever_awake` | A phone lacks an expense after a kill | Passes | Not found |
+
+Without the first two parts, and with the third only from 3.2 Mbit/s on, the tests of bug 426 and of a large renewal failed instead. No failure was traced, and each is one seed, so a part
+may only have redrawn its run. The passing seeds would then hide those weaknesses.
+
+Other runs of the whole change, at `dda08b6e`:
+
+- `dishonest_recovery` had a p99 of 31 on one of nine new seeds, and 3.9 to 7.4 on the others. Three had a false suspension. `pocketed`'s arrivals took up to 15.
+- On real processes, alternating with 0.5.0 on three seeds, p99 was 1.01, 0.91 and 0.91 against 1.00, 0.92 and 0.91 in `peak`; 1.25, 1.33 and 1.10 against 1.73, 1.47 and 1.59 in `contention`, with one stall of 5.9;
+  and 1.90, 1.42 and 1.65 against 1.56, 1.76 and 1.50 in `failure_at_peak`. There the median arrival fell from 4.7 to 5.4 to 2.3 to 4.3.
+
+The next attempt should take only the parts that act on a fast channel, which gave most of the gain and leave the runs at 1 Mbit/s unchanged.
 
 ## `mass_return`
 

@@ -8,3 +8,5 @@
 - **Partial fix.** A member sends up to four blocking pulls per round trip, by its loss. Seeds 24, 25, 26 and 33 took 4.5, 10, 6 and 8.75 s after the fifth second, and now take 2.5, 6.5, 2.5 and 2 s. The limit is 4 s.
 - **Status.** Open. `members_of_a_full_group_keep_up_when_their_loss_triples` runs seeds 1 to 40 at that limit, and is expected to fail. `members_whose_loss_triples_recover_without_a_sync` has the
   original limit on seed 1 again, and allows one of seeds 24 to 33 to miss it.
+
+**The changes of `5c05f4ee` are not in the code,** nor are their tests. That commit [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).

@@ -24,3 +24,5 @@ group = { members = 80 }
 radio = { contention = true, bitrate_bps = 6000000, loss = 0.37 }
 neighbor = [{ group = { count = 1, members = 24 }, load = { transfers_per_s = 20 } }]
 ```
+
+**The changes of `5c05f4ee` are not in the code,** nor are their tests. That commit [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).

@@ -6,3 +6,5 @@
 - **Fix.** A sync that starts because of an absence marks that time as an overflow does.
 - **Effect.** Reports of an excessive loss or deficit fell from 44 to at most 10 per run, together with the fix of bug 3400. Arrivals did not change measurably.
 - **Test.** `gap_across_an_overflow_is_no_loss` covers the meter. No test covers the engine's call.
+
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).

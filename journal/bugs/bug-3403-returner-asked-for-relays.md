@@ -6,3 +6,5 @@
 - **Fix.** Events from a journal do not count.
 - **Test.** `voter_stays_audible_after_a_sync_of_its_events`. In the next trace of that seed no member reported under 75%.
 - **Cost.** A member that has moved out of a voter's range notices that only after eight further events of gossip.
+
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).

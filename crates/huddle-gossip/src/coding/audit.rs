@@ -19,14 +19,10 @@ const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_REJECTED_SOLUTIONS: usize = 64;
 
 impl Coder {
-    pub(super) fn start_audit(&mut self, now: Instant) {
-        self.audit_until = now + AUDIT_DURATION;
-    }
-
     /// Handles a solution for `id` that does not parse or verify. The symbols that gave it are set aside: the surplus
     /// ones then yield the true event without a round trip, and the audit finds whose symbol was wrong.
     pub fn reject_solution(&mut self, now: Instant, id: EventId) {
-        self.start_audit(now);
+        self.audit_until = now + AUDIT_DURATION;
         if self.is_tainted {
             return;
         }

@@ -101,13 +101,8 @@ impl Coder {
         }
         let held = self.window.get(id);
         let is_new = held.is_none();
-        let refuted = held
-            .filter(|held| confidence >= Confidence::FromCreator && !held.is_ambiguous && !held.is_equal_to(&bytes));
-        self.is_tainted |= refuted.is_some();
-        // The solution may have been unreadable, and so not have been rejected.
-        if refuted.is_some_and(|held| held.confidence == Confidence::Decoded) {
-            self.start_audit(now);
-        }
+        self.is_tainted |=
+            held.is_some_and(|held| !held.is_ambiguous && held.bytes != bytes && confidence >= Confidence::FromCreator);
         self.decoder.substitute(id, &bytes);
         self.window.insert(now, id, bytes, confidence);
         self.window.get(id).filter(|_| is_new).map(|encoding| encoding.count_chunks())

@@ -7,7 +7,6 @@ use std::time::Duration;
 use huddle_types::{EventId, Instant, Sequence, VoterId};
 use rustc_hash::FxHashMap;
 
-use super::field::is_zero;
 use crate::repair_rate::RepairRate;
 use crate::wire::{CoverageRun, Repair};
 
@@ -37,11 +36,6 @@ pub(super) struct Encoding {
 }
 
 impl Encoding {
-    /// Returns whether this encoding is `bytes`. A solution that could not be parsed still has its padding of zeros.
-    pub fn is_equal_to(&self, bytes: &[u8]) -> bool {
-        self.bytes.strip_prefix(bytes).is_some_and(is_zero)
-    }
-
     pub fn count_chunks(&self) -> usize {
         self.bytes.len().div_ceil(Repair::CHUNK_BYTES)
     }

@@ -16,7 +16,7 @@ impl Gossip {
         self.puller.restart_timeout(now);
     }
 
-    /// Records that the host has dropped frames or was absent up to `time`, so that no gap across it is reported as loss.
+    /// Records that the host has dropped frames up to `time`, so that no gap across it is reported as loss.
     pub fn record_overflow(&mut self, time: Instant) {
         self.loss.record_overflow(time);
     }

@@ -5,15 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use huddle_types::{Epoch, EventId, Frontier, Hash, MAX_VOTERS, Sequence, TimestampMs, VoterId, codec};
+use huddle_types::{EventId, Frontier, Hash, MAX_VOTERS, Sequence, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::table::{Record, Table, VectorClock};
 use crate::wire::{EpochTable, Reader, WireError, Writer};
 
 const MAX_DEPTH: usize = 16;
-/// Anchors hold the rosters of this many earlier epochs. A voter that lags names those in its events.
-const EARLIER_EPOCH_COUNT: Epoch = 3;
 
 /// Returns how many ordered events per voter are normally described. A small group has more in flight.
 fn get_max_depth(voter_count: usize) -> usize {
@@ -31,16 +29,12 @@ struct Anchors {
 }
 
 impl Table {
-    fn is_earlier_epoch(&self, epoch: Epoch) -> bool {
-        (self.epoch.saturating_sub(EARLIER_EPOCH_COUNT)..self.epoch).contains(&epoch)
-    }
-
     pub fn export_anchors(&self, frontier: &Frontier) -> Vec<u8> {
         let mut epochs = EpochTable::default();
         let mut tips = frontier.clone();
-        for (epoch, voters) in self.epochs.iter().filter(|&(epoch, _)| self.is_earlier_epoch(epoch)) {
+        for (epoch, voters) in self.epochs.iter().filter(|&(epoch, _)| self.epoch.checked_sub(1) == Some(epoch)) {
             epochs.insert(epoch, voters.to_vec());
-            for &voter in voters.iter().filter(|_| epoch + 1 == self.epoch) {
+            for &voter in voters {
                 tips.entry(voter).or_insert(self.get_chain(voter).map_or(0, |chain| chain.latest));
             }
         }
@@ -105,7 +99,7 @@ impl Table {
         let last_voter = self.get_voters().last().copied().unwrap_or_default();
         let is_roster = |voters: &[VoterId]| (1..=MAX_VOTERS).contains(&voters.len()) && voters.is_sorted();
         for (epoch, voters) in anchors.epochs.iter() {
-            if self.is_earlier_epoch(epoch) && is_roster(voters) && voters.last() <= Some(&last_voter) {
+            if self.epoch.checked_sub(1) == Some(epoch) && is_roster(voters) && voters.last() <= Some(&last_voter) {
                 self.add_epoch(epoch, voters.to_vec());
             }
         }

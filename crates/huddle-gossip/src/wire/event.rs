@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use huddle_types::{Event, EventBody, EventId, MAX_VOTERS, Payload, Sequence, Signature, TimestampMs, VoterId, codec};
+use huddle_types::{Event, EventBody, EventId, Payload, Signature, TimestampMs, VoterId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::omission::Omission;
@@ -147,18 +147,6 @@ impl CompactEvent {
         let voters = epochs.get_voters(EpochTag::read(&mut reader)?)?;
         let (voter, sequence) = Self::read_id(&mut reader, voters)?;
         Ok((voter, sequence, Self::get_sequence_bits(voters.len())))
-    }
-
-    /// Returns whether the event at the start of `bytes` has this `sequence` in a roster of some size. It needs no roster,
-    /// and holds for about one in 500 random byte strings.
-    pub(crate) fn may_have_sequence(bytes: &[u8], sequence: Sequence) -> bool {
-        let read_sequence = |sequence_bits: u32| {
-            let mut reader = Reader::new(bytes);
-            EpochTag::read(&mut reader)?;
-            reader.read_bits(ID_BITS - sequence_bits)?;
-            reader.read_bits(sequence_bits)
-        };
-        (Self::get_sequence_bits(MAX_VOTERS)..=ID_BITS).any(|bits| read_sequence(bits) == Ok(sequence % (1 << bits)))
     }
 
     fn read_id(reader: &mut Reader, voters: &[VoterId]) -> Result<(VoterId, u32), WireError> {

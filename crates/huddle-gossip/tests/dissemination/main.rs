@@ -5,7 +5,6 @@ mod congestion;
 mod dishonest;
 mod network;
 mod relays;
-mod returns;
 mod unicast;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

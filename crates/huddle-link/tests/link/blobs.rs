@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use huddle_link::blob::{Blob, BlobReceiver, BlobSender, MAX_BLOB_BYTES, Order, Reception, Requester, Symbol, Topic};
-use huddle_link::{LinkEvent, MIN_PAYLOAD_BYTES, MemberId, Priority, TurnLoss};
+use huddle_link::{LinkEvent, MIN_PAYLOAD_BYTES, MemberId, Priority};
 use huddle_radio::RadioConfig;
 use huddle_types::{Destination, DirectVerifier, Instant, Medium, PeerId, SecretKey};
 
@@ -84,20 +84,6 @@ fn snapshot_reaches_one_or_all_receivers_in_one_transmission() {
         assert!(duration_s <= max_duration_s);
         assert!(sent_bytes <= 2.0 * SNAPSHOT_BYTES as f64 / (1.0 - loss));
     }
-}
-
-/// Bug 3240.
-#[test]
-fn snapshot_crosses_a_fast_contended_channel_beside_the_turns_of_a_full_group() {
-    let config = RadioConfig { bitrate_bps: 6_000_000, loss: 0.37, ..RadioConfig::default() };
-    let mut network = Network::new(config, &[80], 1);
-    network.start_gossip(0);
-    network.run_for(10.0);
-    network.call_link(0, |link, _| link.set_turn_loss(TurnLoss { is_contended: true, ..TurnLoss::default() }));
-    let durations_s =
-        (0..TRIAL_COUNT).map(|trial| transfer_blob(&mut network, 1, SNAPSHOT_BYTES + trial, Priority::Urgent));
-    let mean_duration_s = durations_s.sum::<f64>() / TRIAL_COUNT as f64;
-    assert!(mean_duration_s < 0.6, "mean_duration_s is {mean_duration_s}");
 }
 
 #[test]
