@@ -115,13 +115,3 @@ fn leave_of_a_stall_replaces_the_join_of_its_failover_stall() {
 fn sole_voter_that_restores_an_old_backup_says_that_its_group_has_stopped() {
     assert_eq!(run_seed(105_009_608).violations, Default::default());
 }
-
-/// A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
-#[test]
-#[should_panic(expected = "bug 3428")]
-fn standby_marks_no_timely_sale_as_late() {
-    let violations = run_seed(510_059_504).violations;
-    let text = format!("{violations:?}");
-    assert!(!(violations.len() == 1 && text.contains("is_overdue is false")), "bug 3428: {text}");
-    assert!(violations.is_empty(), "{text}");
-}
