@@ -5,7 +5,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Loss or a wrong answer
 
 - With [a change that was undone](returns-on-a-fast-channel.md#why-it-was-undone), one of two phones lacked a pending expense 5 s after a kill. That change may only have redrawn the test.
-- `payout --final` can pay a reserved amount again if the operator has paid it by hand.
 - A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
 - A restored joiner orders from the genesis roster before it checks its invite's pin (see bug 1771).
 
@@ -31,7 +30,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
 - A group stops if 2 of 5 stores are wiped within a second of a third voter's sleep or leave, which makes it 2 of 4. The status may still show five voters (4 of 4 runs).
 - `retire-device` succeeds on a device that has just become the only voter, and does not name the group that cannot move.
-- The wait for the output lock ignores `--timeout`.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
 - A dishonest quorum of any old roster can halt a group.

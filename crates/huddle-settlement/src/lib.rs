@@ -18,6 +18,7 @@ mod lookup;
 mod payouts;
 mod remainder;
 mod replacements;
+mod reserve_limits;
 mod selection;
 mod spent_takings;
 mod stall_history;
@@ -49,6 +50,7 @@ pub use payouts::{
     CommissionRate, Payee, PayeeKind, PayoutBatch, PayoutError, PayoutJournal, PayoutLine, PayoutOptions,
 };
 pub use remainder::{MissingEvidence, Remainder, compute_remainder};
+pub use reserve_limits::ReserveLimits;
 pub use selection::{WithheldGroup, WithholdingReason};
 pub use spent_takings::TransferTotals;
 pub use stall_history::StallHistory;

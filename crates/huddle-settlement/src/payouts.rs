@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::claims::list_claims;
 use crate::continuity::{check_evidence, is_evidence_recorded, record_evidence};
+use crate::reserve_limits::release_withheld_draws;
 use crate::spent_takings::{list_transfer_totals, offset_earlier_payments};
-use crate::{Settlement, Terms, TransferTotals};
+use crate::{ReserveLimits, Settlement, Terms, TransferTotals};
 
 const PARTS_PER_MILLION: u32 = 1_000_000;
 
@@ -101,7 +102,7 @@ pub struct PayoutLine {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub borne: BTreeMap<GroupId, i128>,
     /// By stall, the part of a member's balance that may be that stall's takings, and so be paid already or bear a commission.
-    /// A batch whose files list the stall's transfers decides it.
+    /// A batch whose files list the stall's transfers decides it, or else [`PayoutOptions::reserve_limits`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub reserved: BTreeMap<GroupId, i128>,
 }
@@ -152,6 +153,9 @@ pub struct PayoutBatch {
     /// One for each open registered stall.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub transfer_totals: BTreeMap<GroupId, TransferTotals>,
+    /// The [`PayoutOptions::reserve_limits`] of this batch and of all earlier ones.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub reserve_limits: ReserveLimits,
 }
 
 impl PayoutBatch {
@@ -188,6 +192,7 @@ impl PayoutBatch {
             totals
         };
         (self.is_final, self.commission_rate) == (last.is_final, last.commission_rate)
+            && self.reserve_limits == last.reserve_limits
             && is_evidence_recorded(self, last)
             && self.lines.iter().all(|line| line.compute_payment() == 0)
             && sum_entitlements(self) == sum_entitlements(last)
@@ -203,6 +208,8 @@ pub struct PayoutOptions {
     pub commission_rate: Option<CommissionRate>,
     /// The payees that have a rate of their own, by [`Payee::get_row_key`]. Any other keeps its own rate of the last batch, if it had one.
     pub own_rates: BTreeMap<PublicKey, CommissionRate>,
+    /// The limits to set. Any other account keeps its limit of the last batch, if it had one.
+    pub reserve_limits: ReserveLimits,
 }
 
 /// Why a batch is not added to a [`PayoutJournal`].
@@ -290,6 +297,11 @@ impl PayoutJournal {
         let mut claims =
             BTreeMap::from_iter(self.paid_totals.iter().map(|(payee, (name, _))| (payee.clone(), (name.clone(), 0))));
         claims.extend(list_claims(settlement, terms, last));
+        let mut reserve_limits = last.map(|last| last.reserve_limits.clone()).unwrap_or_default();
+        for (&group, limits) in &options.reserve_limits {
+            reserve_limits.entry(group).or_default().extend(limits);
+        }
+        let remaining_limits = release_withheld_draws(&mut claims, &reserve_limits, settlement, terms);
         let get_rate = |payee: &Payee| *own_rates.get(&payee.get_row_key()).unwrap_or(&commission_rate);
         let mut lines = Vec::new();
         for (payee, (name, owed)) in claims {
@@ -299,7 +311,7 @@ impl PayoutJournal {
             let (borne, reserved) = Default::default();
             lines.push(PayoutLine { payee, name, owed, commission, paid_before, borne, reserved });
         }
-        offset_earlier_payments(&mut lines, &self.batches, settlement, terms, get_rate);
+        offset_earlier_payments(&mut lines, &self.batches, settlement, terms, &remaining_limits, get_rate);
         lines.retain(|line| {
             (line.payee.kind <= PayeeKind::Stall || options.is_final) && (line.owed > 0 || line.paid_before > 0)
         });
@@ -315,6 +327,7 @@ impl PayoutJournal {
             registered_groups: BTreeSet::new(),
             contradicted_groups: BTreeSet::new(),
             transfer_totals: list_transfer_totals(settlement, terms),
+            reserve_limits,
         };
         record_evidence(&mut batch, &settlement.evidence, terms);
         Ok(last.is_none_or(|last| has_new_rate || !batch.is_covered_by(last)).then_some(batch))

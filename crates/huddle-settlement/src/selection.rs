@@ -54,7 +54,7 @@ pub enum WithholdingReason {
     FailedAudit(String),
     /// Members paid each other in a group with this amount of refused draws. Each possible bearer is paid without it.
     #[error(
-        "{0} of its draws were drawn twice or given back, and the files do not show who received them; that much is withheld from each account that may have, so decide who bears it and pay out the rest"
+        "{0} of its draws were drawn twice or given back, and the files do not show who received them; that much is withheld from each account that may have, so decide who bears it, and pass each account's share to `payout --final` as --reserve-limit"
     )]
     UnattributedDraws(String),
     /// An input names the group, and no valid statement of it was collected.

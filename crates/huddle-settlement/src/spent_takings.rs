@@ -12,7 +12,7 @@
 //!
 //! **Invariant: no member is paid value that may be part of the advance.** Files without the list of transfers give only
 //! bounds. A member then bears its lower bound, and the rest is reserved from each member that it can have reached. So is
-//! the commission on what is paid as the founder's own unspent top-ups, and may be takings.
+//! the commission on what is paid as the founder's own unspent top-ups, and may be takings. Only the operator's [`ReserveLimits`] lower that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -20,8 +20,11 @@ use huddle_types::{AccountId, GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::offset_overpayments;
+use crate::reserve_limits::apply_limit;
 use crate::stall_history::{FOUNDER, NetFlows};
-use crate::{CommissionRate, GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
+use crate::{
+    CommissionRate, GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, ReserveLimits, Settlement, Terms,
+};
 
 /// The state of an open stall at a batch, from which later batches measure the founder's spending.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -201,19 +204,25 @@ fn release_attribution(lines: &mut [PayoutLine], attributions: &mut [Attribution
     })
 }
 
-fn reserve_doubtful_value(lines: &mut [PayoutLine], doubts: &[Doubt]) {
+fn reserve_doubtful_value(lines: &mut [PayoutLine], doubts: &[Doubt], limits: &ReserveLimits) {
     let reserve = |lines: &mut [PayoutLine], index: usize, group, amount: i128| {
         let amount = amount.min(lines[index].compute_payment()).max(0);
         lines[index].reserved.extend((amount > 0).then_some((group, amount)));
         amount
     };
     for Doubt { group, sources, founder_line, commission, exposures } in doubts {
-        let uncovered = commission - founder_line.map_or(0, |index| reserve(lines, index, *group, *commission));
+        let limit_amount = |line: &PayoutLine, amount| apply_limit(limits, *group, line.payee.key, amount);
+        let uncovered = commission
+            - founder_line.map_or(0, |index| reserve(lines, index, *group, limit_amount(&lines[index], *commission)));
         let overpayment: i128 = sources.iter().map(|&index| lines[index].compute_overpayment()).sum();
         // The founder may have covered its overpayment with another founder's advance.
-        let foreign: i128 = doubts.iter().filter_map(|other| other.exposures.get(founder_line.as_ref()?)).sum();
+        let get_exposure = |other: &Doubt| {
+            let (&index, &exposure) = other.exposures.get_key_value(founder_line.as_ref()?)?;
+            Some(apply_limit(limits, other.group, lines[index].payee.key, exposure))
+        };
+        let foreign: i128 = doubts.iter().filter_map(get_exposure).sum();
         for (&index, &exposure) in exposures {
-            reserve(lines, index, *group, exposure.min(overpayment + uncovered + foreign));
+            reserve(lines, index, *group, limit_amount(&lines[index], exposure.min(overpayment + uncovered + foreign)));
         }
     }
 }
@@ -228,6 +237,7 @@ pub(crate) fn offset_earlier_payments(
     batches: &[PayoutBatch],
     settlement: &Settlement,
     terms: &Terms,
+    limits: &ReserveLimits,
     get_rate: impl Fn(&Payee) -> CommissionRate,
 ) {
     let (mut attributions, stalls) = (Vec::new(), settlement.iter_registered_takings(terms));
@@ -246,5 +256,5 @@ pub(crate) fn offset_earlier_payments(
         }
         offset_overpayments(lines, terms);
     }
-    reserve_doubtful_value(lines, &doubts);
+    reserve_doubtful_value(lines, &doubts, limits);
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use huddle_ledger::sale_testing::{TestSource, create_stall_genesis, derive_operator_key, issue_operator_ticket};
 use huddle_ledger::testing::{FOUNDER, TestGroup, derive_key};
 use huddle_ledger::{VerifiedSaleReceipt, VerifiedStatement};
-use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, Settlement, Terms, settle};
+use huddle_settlement::{PayeeKind, PayoutJournal, PayoutOptions, ReserveLimits, Settlement, Terms, settle};
 use huddle_types::{AccountId, Amount, DirectVerifier, GroupId, Operation, Position, SaleRefund, SaleResult, TopUp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -142,6 +142,8 @@ struct Scenario {
     batch_files: Vec<Vec<VerifiedStatement>>,
     /// The stall in which the founder and account 2 have each other's keys.
     swapped_group: Option<GroupId>,
+    /// The option of the next batch.
+    reserve_limits: ReserveLimits,
 }
 
 fn to_account(index: usize) -> AccountId {
@@ -185,6 +187,7 @@ impl Scenario {
             ticket_offset: 0,
             batch_files: Vec::new(),
             swapped_group: None,
+            reserve_limits: ReserveLimits::new(),
         }
     }
 
@@ -226,7 +229,8 @@ impl Scenario {
         let mut settlement = settle(files, &terms);
         self.swapped_group.into_iter().for_each(|group| swap_founder(&mut settlement, group));
         let commission_rate = self.model.rate_percent.to_string().parse().ok();
-        let options = PayoutOptions { is_final, commission_rate, ..PayoutOptions::default() };
+        let reserve_limits = std::mem::take(&mut self.reserve_limits);
+        let options = PayoutOptions { is_final, commission_rate, reserve_limits, ..PayoutOptions::default() };
         let Some(mut batch) = self.journal.plan_batch(&settlement, &terms, &options).unwrap() else { return };
         for line in batch.lines.iter().filter(|line| line.payee.kind != PayeeKind::Ticket) {
             *self.paid_totals.entry(line.payee.key).or_default() += line.compute_payment();
@@ -426,6 +430,50 @@ fn members_bear_exactly_the_paid_takings_that_they_hold() {
 #[test]
 fn estimate_without_the_transfer_list_withholds_no_other_value() {
     assert!(check_random_scenarios(false) > 0.2);
+}
+
+/// Bug 3720. The operator finds in the log what the list of transfers would show, and a file with that list arrives afterwards.
+#[test]
+fn reserve_that_the_operator_has_decided_is_paid_once() {
+    let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    let check_seed = |&seed: &u64| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut scenario = Scenario::new([0, 0, 10, 33][rng.random_range(0..4)], false);
+        scenario.is_old_batch = seed % 4 == 0;
+        FIRST_DAY.into_iter().for_each(|step| scenario.run_step(step));
+        for _ in 0..rng.random_range(1..30) {
+            scenario.run_step(generate_step(&mut rng, scenario.model.payments.len()));
+        }
+        scenario.stall.submit_operation(FOUNDER, Operation::Dissolve).unwrap();
+        scenario.run_batch(true);
+        let list_totals = |scenario: &Scenario| std::array::from_fn(|index| scenario.get_paid_total(index));
+        let paid_totals: [i128; ACCOUNT_COUNT] = list_totals(&scenario);
+        let reserves: [i128; ACCOUNT_COUNT] = std::array::from_fn(|index| scenario.get_reserved_total(index));
+
+        let saved_state = (scenario.journal.clone(), scenario.paid_totals.clone());
+        scenario.has_transfer_list = true;
+        scenario.run_batch(true);
+        let expected_totals = list_totals(&scenario);
+        (scenario.journal, scenario.paid_totals, scenario.has_transfer_list) = (saved_state.0, saved_state.1, false);
+
+        let limits = (0..ACCOUNT_COUNT).map(|index| {
+            let limit = reserves[index] - (expected_totals[index] - paid_totals[index]);
+            (derive_key(to_account(index)).get_public_key(), limit.max(0))
+        });
+        scenario.reserve_limits = [(*scenario.stall.ledger.group(), limits.collect())].into();
+        // A limit does not lower what a member bears for certain, which the list can move to another recipient.
+        let released_totals =
+            std::array::from_fn(|index| expected_totals[index].min(paid_totals[index] + reserves[index]));
+        for (has_transfer_list, expected) in
+            [(false, released_totals), (false, released_totals), (true, expected_totals)]
+        {
+            scenario.has_transfer_list = has_transfer_list;
+            scenario.run_batch(true);
+            assert_eq!(list_totals(&scenario), expected, "seed {seed}, with the list: {has_transfer_list}");
+        }
+        released_totals != paid_totals
+    };
+    assert!((0..seed_count).filter(check_seed).count() as u64 > seed_count / 10);
 }
 
 /// Runs the first day and random steps at stall `index`, with a receipt for each later batch, and checks its final batch.

@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use encoding_rs::Encoding;
@@ -12,12 +13,14 @@ use huddle_settlement::MAX_FILE_BYTES;
 use huddle_types::Hash;
 use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use tempfile::{NamedTempFile, TempPath};
 
 use super::output::build_error;
 use crate::spreadsheet::Sheet;
 
 const LOCK_FILE_NAME: &str = ".huddle-output.lock";
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SECRET_BYTES: u64 = 16 * 1024;
 
 /// What this process has renamed into place, so that any later error can name it.
@@ -170,14 +173,36 @@ pub struct DirectoryLock {
 /// if that file cannot be created or locked.
 #[must_use]
 pub fn lock_parent_directory(path: &Path) -> Option<DirectoryLock> {
-    let lock_path = resolve_file_link(path).ok()?.with_file_name(LOCK_FILE_NAME);
+    acquire_lock(path, FlockOperation::LockExclusive).ok()
+}
+
+/// Like [`lock_parent_directory`], but fails if another process holds the lock throughout `timeout`.
+pub fn lock_parent_directory_within(path: &Path, timeout: Duration) -> Result<Option<DirectoryLock>> {
+    let deadline = Instant::now() + timeout;
     loop {
-        let file = File::options().append(true).create(true).open(&lock_path).ok()?;
-        flock(&file, FlockOperation::LockExclusive).ok()?;
+        match acquire_lock(path, FlockOperation::NonBlockingLockExclusive) {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::WOULDBLOCK) => {}
+            result => return Ok(result.ok()),
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{} is not written: another process has held {LOCK_FILE_NAME} in its directory for the --timeout of {} s",
+            path.display(),
+            timeout.as_secs()
+        );
+        std::thread::sleep(LOCK_POLL_INTERVAL);
+    }
+}
+
+fn acquire_lock(path: &Path, operation: FlockOperation) -> io::Result<DirectoryLock> {
+    let lock_path = resolve_file_link(path)?.with_file_name(LOCK_FILE_NAME);
+    loop {
+        let file = File::options().append(true).create(true).open(&lock_path)?;
+        flock(&file, operation)?;
         // The previous holder has removed the file that it locked.
-        let inode = file.metadata().ok()?.ino();
+        let inode = file.metadata()?.ino();
         if lock_path.metadata().is_ok_and(|metadata| metadata.ino() == inode) {
-            return Some(DirectoryLock { _path: TempPath::try_from_path(lock_path).ok()?, _file: file });
+            return Ok(DirectoryLock { _path: TempPath::try_from_path(lock_path)?, _file: file });
         }
     }
 }

@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use huddle_settlement::{
-    CommissionRate, PayeeKind, PayoutBatch, PayoutError, PayoutJournal, PayoutLine, PayoutOptions,
+    CommissionRate, PayeeKind, PayoutBatch, PayoutError, PayoutJournal, PayoutLine, PayoutOptions, ReserveLimits,
 };
-use huddle_types::{Hash, PublicKey};
+use huddle_types::{GroupId, Hash, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use super::context::Context;
@@ -47,6 +47,10 @@ pub struct PayoutCommand {
     /// Also pay the tickets' leftovers and the customers' balances
     #[arg(long = "final", requires = "tickets")]
     is_final: bool,
+    /// How much the account KEY bears of the value that is RESERVED, or WITHHELD from each possible bearer, in that group. This
+    /// batch pays it the rest, so pay nothing outside the batches. The journal records the decision; may be repeated
+    #[arg(long = "reserve-limit", value_name = "GROUP_ID:KEY=AMOUNT", requires = "is_final")]
+    reserve_limits: Vec<String>,
 }
 
 /// The content of `batch-N.json`. The next batch covers `id`, and `id` covers the last batch itself.
@@ -118,6 +122,7 @@ impl PayoutCommand {
             is_final: self.is_final,
             commission_rate: self.commission_rate,
             own_rates: parse_own_rates(&report)?,
+            reserve_limits: parse_reserve_limits(&self.reserve_limits, &report)?,
         };
         create_directory(directory)?;
         let _lock = lock_parent_directory(&get_batch_path(directory, 1, "json"))
@@ -174,13 +179,13 @@ fn describe_offsets(line: &PayoutLine) -> impl Iterator<Item = String> {
 }
 
 fn describe_reservations(line: &PayoutLine) -> impl Iterator<Item = String> {
-    line.reserved.iter().map(|(group, &amount)| {
+    let key = line.payee.key;
+    line.reserved.iter().map(move |(group, &amount)| {
         format!(
-            "RESERVED \"{}\" ({}): {} is owed only if it did not come from the takings of stall {group}, and no statement \
-             lists that stall's transfers. Add one that this release has saved from a whole log, or decide it from `huddle export \
-             --all`",
+            "RESERVED \"{}\" ({key}): {} is owed only if it did not come from the takings of stall {group}, and no statement \
+             lists that stall's transfers. Add one that this release has saved from a whole log, or find in `huddle export \
+             --all` how much did, and pass --reserve-limit {group}:{key}=AMOUNT. Pay none of it outside the batches",
             line.name,
-            line.payee.key,
             line.payee.currency.format_money(amount)
         )
     })
@@ -260,6 +265,29 @@ fn parse_own_rates(report: &Report) -> Result<BTreeMap<PublicKey, CommissionRate
         }
     }
     Ok(rates)
+}
+
+/// Parses the values of `--reserve-limit`, each of which must name an account of a settled group.
+fn parse_reserve_limits(arguments: &[String], report: &Report) -> Result<ReserveLimits> {
+    let mut limits = ReserveLimits::new();
+    for argument in arguments {
+        let refuse = |cause: &str| build_error("invalid_argument", format!("--reserve-limit {argument}: {cause}"));
+        let split_argument = || {
+            let (account, amount) = argument.split_once('=')?;
+            let (group_id, key) = account.split_once(':')?;
+            Some((group_id.parse::<GroupId>().ok()?, key.parse::<PublicKey>().ok()?, amount))
+        };
+        let (group_id, key, amount) = split_argument().ok_or_else(|| refuse("expected GROUP_ID:KEY=AMOUNT"))?;
+        let group = (report.settlement.groups.iter())
+            .find(|group| group.group == group_id && group.accounts.iter().any(|account| account.key == key))
+            .ok_or_else(|| refuse("no settled group with that id has an account with that key"))?;
+        let limit = group.currency.parse_amount(amount).map_err(|error| refuse(&error.to_string()))?.into();
+        ensure!(
+            *limits.entry(group_id).or_default().entry(key).or_insert(limit) == limit,
+            refuse("another --reserve-limit has another amount for that account")
+        );
+    }
+    Ok(limits)
 }
 
 fn encode_batch(batch: &PayoutBatch, columns: &InputColumns) -> Vec<u8> {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use huddle_ledger::{HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file};
@@ -14,7 +15,7 @@ use huddle_types::{Hash, MemoizingVerifier, PublicKey};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::files::{OutputFile, lock_parent_directory, read_file, write_file};
+use super::files::{OutputFile, lock_parent_directory, lock_parent_directory_within, read_file, write_file};
 use super::output::build_error;
 
 const CSV_EXPORT_PREFIX: &str = "\u{feff}position,time,kind,account,";
@@ -111,18 +112,25 @@ fn keep_copy(path: &Path, extension: &str) -> Result<PathBuf> {
 }
 
 /// Writes the proof `content`, unless `path` holds a file of another kind or a statement that it does not continue. A
-/// replaced receipt or attestation that it does not cover is kept at the returned path.
-pub fn write_proof_file(path: &Path, content: &str) -> Result<Option<PathBuf>> {
-    write_proof_file_with_verifier(path, content, &MemoizingVerifier::default())
+/// replaced receipt or attestation that it does not cover is kept at the returned path. It waits up to `lock_timeout` for the
+/// directory's lock.
+pub fn write_proof_file(path: &Path, content: &str, lock_timeout: Duration) -> Result<Option<PathBuf>> {
+    let _lock = lock_parent_directory_within(path, lock_timeout)?;
+    replace_proof_file(path, content, &MemoizingVerifier::default())
 }
 
-/// Like [`write_proof_file`], with a `verifier` that may have checked `content` already.
+/// Like [`write_proof_file`], with no timeout, and with a `verifier` that may have checked `content` already.
 pub fn write_proof_file_with_verifier(
     path: &Path,
     content: &str,
     verifier: &MemoizingVerifier,
 ) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory(path);
+    replace_proof_file(path, content, verifier)
+}
+
+/// The caller must hold the lock of the directory of `path`.
+fn replace_proof_file(path: &Path, content: &str, verifier: &MemoizingVerifier) -> Result<Option<PathBuf>> {
     let needs_copy = path.is_file() && check_proof_replaceable(path, content, verifier)?;
     let copy_path = needs_copy.then(|| keep_copy(path, "json")).transpose()?;
     write_file(path, content)?;
@@ -256,12 +264,14 @@ mod tests {
 
     use super::*;
 
+    const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+
     /// Returns whether `new` replaces a file that holds `old`, and asserts that a refusal leaves the file unchanged.
     fn try_replace(old: &Statement, new: &Statement) -> bool {
         let file = tempfile::NamedTempFile::new().unwrap();
         let [old, new] = [old, new].map(|statement| Proof::Statement(Box::new(statement.clone())).to_json());
-        write_proof_file(file.path(), &old).unwrap();
-        let is_replaced = write_proof_file(file.path(), &new).is_ok();
+        write_proof_file(file.path(), &old, LOCK_TIMEOUT).unwrap();
+        let is_replaced = write_proof_file(file.path(), &new, LOCK_TIMEOUT).is_ok();
         assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
         is_replaced
     }

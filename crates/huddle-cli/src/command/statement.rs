@@ -84,7 +84,7 @@ impl StatementCommand {
         let export_statement = async || group.client.answer_challenge(self.challenge).await;
         let view = self.timeout.poll_request(export_statement, |_| true).await?;
         if let Some(path) = &self.output_file
-            && let Some(copy_path) = write_proof_file(path, &view.file)?
+            && let Some(copy_path) = write_proof_file(path, &view.file, self.timeout.to_duration())?
         {
             eprintln!("The replaced statement has another answer to the operator, and is now {}.", copy_path.display());
         }
@@ -205,7 +205,8 @@ impl ReceiptCommand {
             };
             build_error("not_certified", message)
         })?;
-        let copy_path = write_proof_file(&self.output_file, &receipt)?.map(|path| path.display().to_string());
+        let copy_path = write_proof_file(&self.output_file, &receipt, self.timeout.to_duration())?
+            .map(|path| path.display().to_string());
         let (path, group_id) = (self.output_file.display(), group.status.group_id);
         let mut text = format!("Saved. Check it with `huddle verify {path} --group {group_id}`.");
         text.extend(copy_path.iter().map(|copy_path| format!("\nThe receipt that it replaced is now {copy_path}.")));

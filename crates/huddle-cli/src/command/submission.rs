@@ -333,13 +333,17 @@ pub struct TimeoutOption {
 }
 
 impl TimeoutOption {
+    pub fn to_duration(self) -> Duration {
+        Duration::from_secs(self.timeout_s.into())
+    }
+
     /// Repeats `send` after a retryable error or a response that is not complete. Returns the last result at the timeout.
     pub async fn poll_request<T>(
         self,
         send: impl AsyncFn() -> huddle_api::Result<T>,
         is_complete: impl Fn(&T) -> bool,
     ) -> Result<T> {
-        let deadline = tokio::time::Instant::now() + Duration::from_secs(self.timeout_s.into());
+        let deadline = tokio::time::Instant::now() + self.to_duration();
         loop {
             let result = send().await;
             if result.as_ref().map_or_else(|error| !error.is_retryable(), &is_complete)

@@ -225,3 +225,23 @@ async fn wide_row_costs_no_memory_for_later_rows_and_is_refused_below_the_header
         assert!(message.contains(expected_cause), "{message:.200}");
     }
 }
+
+/// Bug 3721.
+#[tokio::test]
+async fn wait_for_the_output_lock_ends_at_the_timeout() {
+    let festival = Festival::start().await;
+    let (operator, till) = (&festival.operator, &festival.till);
+    festival.serve_new_customer("Ada", &festival.ticket["ticket"], "40").await;
+    for (command, name) in [("statement", "statement.json"), ("receipt 0", "receipt.json")] {
+        let line = format!("{command} --output {}", operator.get_path(name).display());
+        till.run_line(&line).await;
+        std::fs::remove_file(operator.get_path(name)).unwrap();
+        let lock = std::fs::File::create(operator.get_path(".huddle-output.lock")).unwrap();
+        rustix::fs::flock(&lock, rustix::fs::FlockOperation::LockExclusive).unwrap();
+        let arguments = Vec::from_iter(line.split(' ').chain(["--timeout", "1"]));
+        let message = till.expect_error(&arguments, "command_failed").await;
+        assert!(message.contains(".huddle-output.lock") && !operator.get_path(name).exists(), "{message}");
+        drop(lock);
+        till.run_line(&line).await;
+    }
+}

@@ -3,6 +3,7 @@
 mod answers;
 mod journal;
 mod lists;
+mod reserve_limits;
 mod reserves;
 
 use huddle_ledger::sale_testing::TestSource;
