@@ -6,9 +6,8 @@ use huddle_bench::backend::NodeId;
 use huddle_bench::scenario::{FaultKind, Scenario};
 use huddle_bench::sim::create_driver;
 use huddle_engine::{EntryKind, MemberState, PageQuery, Phase, Request, SubmissionState};
-use rayon::prelude::*;
 
-use crate::TestGroup;
+use crate::{TestGroup, find_first_seed};
 
 impl TestGroup {
     pub fn form_stall(staff_count: u32, customer_count: u32, transfers_per_s: f64, seed: u64) -> Self {
@@ -115,10 +114,25 @@ fn four_tills_carry_the_purchases_of_a_few_busy_customers() {
     }
 }
 
+/// Bug 3740. On this seed the voters overestimate the overhead of a frame fivefold.
+#[test]
+fn busiest_customer_keeps_up_when_the_frame_overhead_is_overestimated() {
+    assert!(!are_busy_customers_slow(100), "the p99 exceeds 2 s");
+}
+
+/// Bug 1175.
+#[test]
+fn turns_and_the_requests_of_busy_customers_together_keep_to_the_airtime_target() {
+    let mut group = TestGroup::form_stall(4, 16, 100.0, 1);
+    group.run_for(20.0);
+    let airtime_ratio = group.assert_convergence().airtime_ratio;
+    assert!(airtime_ratio < 0.72, "the airtime ratio is {airtime_ratio}");
+}
+
 #[test]
 #[should_panic(expected = "bug 1175")]
 fn four_tills_carry_busy_customers_on_every_seed() {
-    let seed = (1..161).into_par_iter().find_first(|&seed| are_busy_customers_slow(seed));
+    let seed = find_first_seed(1..161, are_busy_customers_slow);
     assert_eq!(seed, None, "bug 1175: the p99 exceeds 2 s");
 }
 

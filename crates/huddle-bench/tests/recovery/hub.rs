@@ -7,6 +7,8 @@ use huddle_bench::scenario::Scenario;
 use huddle_bench::sim::run_scenario;
 use rayon::prelude::*;
 
+use crate::find_first_seed;
+
 /// Simulates twelve members with the further scenario keys in `settings`, and asserts that they converge with nothing pending.
 fn run_hub_scenario(settings: &str, seed: u64) -> Report {
     let text = format!("name = 'hub'\nseed = {seed}\ngroup.members = 12\nradio.medium = 'shared_unicast'\n{settings}");
@@ -58,6 +60,6 @@ fn present_voters_behind_a_hub_are_seldom_suspended() {
 #[test]
 #[should_panic(expected = "bug 3182")]
 fn no_present_voter_behind_a_hub_is_suspended() {
-    let seed = (1..161).into_par_iter().find_first(|&seed| run_idle_group(seed).findings.false_suspension_count > 0);
+    let seed = find_first_seed(1..161, |seed| run_idle_group(seed).findings.false_suspension_count > 0);
     assert_eq!(seed, None, "bug 3182: a present voter was suspended");
 }

@@ -43,6 +43,7 @@ use huddle_bench::report::Report;
 use huddle_bench::scenario::{Fault, FaultKind, Scenario};
 use huddle_bench::sim::{Simulation, create_driver};
 use huddle_engine::{Engine, Phase, Request, Status, SubmissionState, SubmissionView};
+use rayon::prelude::*;
 
 /// One formed group, whose history the checker follows.
 struct TestGroup(Driver<Simulation>);
@@ -159,6 +160,12 @@ fn get_voter_id(driver: &Driver<Simulation>, node: NodeId) -> huddle_types::Vote
 
 fn count_confirmations(report: &Report) -> usize {
     report.resources.notes.iter().filter(|note| note.contains("confirmed its device")).count()
+}
+
+/// Returns the first of `seeds` that satisfies `predicate`. Rayon's `find_first` also runs later seeds, as many as the
+/// machine's timing allows, so an assertion in `predicate` would fail on some machines only.
+fn find_first_seed(seeds: std::ops::Range<u64>, predicate: impl Fn(u64) -> bool + Sync) -> Option<u64> {
+    Vec::from_iter(seeds).chunks(32).find_map(|chunk| chunk.par_iter().copied().filter(|&seed| predicate(seed)).min())
 }
 
 fn is_successful(report: &Report) -> bool {
