@@ -14,8 +14,9 @@ use huddle_types::{DirectVerifier, Event, EventBody, EventId, ForkProof, Instant
 use crate::TestGroup;
 
 /// Makes a voter sign one event at once, even in an idle group.
-#[derive(Default)]
 struct EventTrigger {
+    /// The value of the counter `triggered_events` after that event.
+    event_count: u64,
     has_signed: bool,
 }
 
@@ -26,7 +27,7 @@ impl Hook for EventTrigger {
 
     fn edit_event(&mut self, context: &mut HookContext, _: &mut EventBody) {
         self.has_signed = true;
-        context.counters.insert("triggered_events", 1);
+        context.counters.insert("triggered_events", self.event_count);
     }
 }
 
@@ -35,16 +36,22 @@ impl TestGroup {
         self.get_status(node).store_notice.map(|notice| notice.code)
     }
 
-    /// Cuts `nodes` off, has each sign an event that no other node receives, and then wipes or restores their stores.
+    /// Cuts `nodes` off, has each sign two events that no other node receives, and then wipes or restores their stores.
     fn lose_stores(&mut self, kind: FaultKind, nodes: Range<u32>) {
         if kind == FaultKind::RollbackDisk {
             nodes.clone().for_each(|node| self.start_rollback(node, 2.0));
         }
         self.run_for(1.7);
         self.start_fault(FaultKind::Partition, 0.5, nodes.clone());
-        nodes.clone().for_each(|node| self.set_hook(node, EventTrigger::default()));
-        self.run_for(0.2);
-        assert!(nodes.clone().all(|node| self.get_counter(node, "engine_triggered_events") == 1));
+        // The rollback counter holds the last event, so a backup that lacks only that one is intact.
+        for event_count in 1..=2 {
+            nodes.clone().for_each(|node| self.set_hook(node, EventTrigger { event_count, has_signed: false }));
+            self.run_for(0.1);
+            assert!(
+                nodes.clone().all(|node| self.get_counter(node, "engine_triggered_events") == event_count),
+                "{event_count}"
+            );
+        }
         if kind == FaultKind::WipeDisk {
             self.start_fault(kind, 0.1, nodes);
         }
