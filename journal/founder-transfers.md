@@ -59,6 +59,27 @@ Bugs 3330 and 3331 each paid a stall's money twice, because the advance was only
 The model now also pays sales from receipts, and pays two stalls with the same members in one journal. Its first oracle, that they are paid no more together than each alone, was
 wrong: a founder's lines offset each other, which moves the last paying batch. It now checks the bound above.
 
+## Third design: no step takes anything back
+
+Members first bore every advance, and founders with other income then took theirs back. Reserves came from the first pass, with a correction for a founder that is also a member.
+Both depended on what earlier final batches had paid, so a repeated command could pay more (3620, 3621).
+
+| Option | Result |
+| --- | --- |
+| Write no batch if the inputs are equal | Hides the repetition. Any further file would still release the reserve. |
+| Ignore what members were paid | An advance could land on a member that is paid already, while another holds the value. |
+| **Start from nothing, and let members bear only a founder's deficit over all its lines. Compute reserves in the same way from upper bounds.** | Chosen. Each step only adds, and never uses value that the batch pays. |
+
+A new random test pays two stalls with every order of late lists, and compares the total with a single final batch. With only that change, 23 of 400 seeds differed.
+
+| Cause | Change |
+| --- | --- |
+| With the list, one stall took the unpaid balance that a member held for the other. | An advance is first taken from what the last final batch held back for that stall. |
+| A founder's paid top-up turned out to be takings, and its balance could no longer bear an advance. | Its unpaid takings count too. |
+| With refunds and two founders, the total depends on which of several recipients bears an advance. | None. The first oracle was wrong; such runs must stay within the refunds. |
+
+It then passed 1,500 seeds. Two founders that have paid each other can need one pass per minor unit of those payments, as in the second design.
+
 ## Cost
 
 An export of such a stall reads its log backwards until the founder's transfers sum to that total. If one is no refund, it reads the whole log, and lists up to 4,096 transfers of other accounts.

@@ -18,6 +18,8 @@ pub enum Report {
         file: String,
         /// The number of the collector's blocks that the device has not stored, or that the stall has not ordered.
         missing_block_count: usize,
+        /// Whether the device has stored all of those blocks, which its next stall then has too.
+        has_stored_blocks: bool,
     },
     /// The device's reason for refusing a call. It is not authenticated.
     Failure(String),
@@ -108,7 +110,11 @@ impl Visit {
                 if let (Some((group, unordered_count)), Response::Statement(file)) = (self.stalls.pop(), response) {
                     let missing_block_count = self.unstored_block_count + unordered_count;
                     self.reported_stall = Some(group);
-                    report = Some(Report::Statement { file, missing_block_count });
+                    report = Some(Report::Statement {
+                        file,
+                        missing_block_count,
+                        has_stored_blocks: self.unstored_block_count == 0,
+                    });
                 }
                 self.request = self.get_export_request(challenge);
             }

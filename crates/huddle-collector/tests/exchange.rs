@@ -162,7 +162,7 @@ impl Site {
     #[track_caller]
     fn assert_collected(&self, reports: &[Report], block_count: usize) {
         let files = reports.iter().map(|report| match report {
-            Report::Statement { file, missing_block_count: 0 } => file.clone(),
+            Report::Statement { file, missing_block_count: 0, has_stored_blocks: true } => file.clone(),
             _ => panic!("unexpected report {report:?}"),
         });
         let expected = BTreeSet::from_iter(self.staff.iter().map(|staff| format!("{block_count} {}", staff.file)));

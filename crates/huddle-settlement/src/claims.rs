@@ -3,9 +3,9 @@
 //! Invariant: value that was paid in one line is not paid in another. It moves between lines when the operator registers a
 //! stall or reissues a ticket. Where ticket holders vote, the takings wait for the close.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_types::{AccountId, Currency, Name, PublicKey};
+use huddle_types::{AccountId, Currency, GroupId, Name, PublicKey};
 
 use crate::replacements::find_original_keys;
 use crate::{GroupSettlement, Payee, PayeeKind, PayoutBatch, PayoutLine, Settlement, Terms};
@@ -16,11 +16,19 @@ impl Settlement {
         &'a self,
         terms: &'a Terms,
     ) -> impl Iterator<Item = (&'a GroupSettlement, PublicKey, i128)> {
-        let groups = self.groups.iter().filter(|group| {
-            Some(group.issuer) == terms.issuer
-                && group.vendor.is_none()
-                && terms.registered_groups.contains(&group.group)
-        });
+        self.iter_takings(terms, &terms.registered_groups)
+    }
+
+    /// Like [`Self::iter_registered_takings`], for the groups in `ids`.
+    pub(crate) fn iter_takings<'a>(
+        &'a self,
+        terms: &'a Terms,
+        ids: &'a BTreeSet<GroupId>,
+    ) -> impl Iterator<Item = (&'a GroupSettlement, PublicKey, i128)> {
+        let groups = self
+            .groups
+            .iter()
+            .filter(|group| Some(group.issuer) == terms.issuer && group.vendor.is_none() && ids.contains(&group.group));
         groups.filter_map(|group| {
             let founder = group.find_account(AccountId(0))?;
             let unspent_deposits = founder.deposited - group.compute_spent_deposits();

@@ -15,8 +15,9 @@
 //! the commission on what is paid as the founder's own unspent top-ups, and may be takings. Only the operator's [`ReserveLimits`] lower that.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
-use huddle_types::{AccountId, GroupId, PublicKey};
+use huddle_types::{AccountId, Currency, GroupId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::claims::offset_overpayments;
@@ -86,152 +87,176 @@ fn find_path(flows: &NetFlows, can_bear: impl Fn(AccountId) -> bool) -> Option<(
     None
 }
 
-/// Takings that the line `source` was paid, and that count as paid to the line `target`.
-struct Attribution {
-    group: GroupId,
-    source: usize,
-    target: usize,
-    amount: i128,
-}
-
-/// What the files leave open about one stall. Lines are named by their indices.
-struct Doubt {
-    group: GroupId,
+/// The advance of one stall's founder that no member bears yet. Lines are named by their indices.
+struct Advance<'a> {
+    group: &'a GroupSettlement,
     /// The lines of the takings of all of the founder's stalls.
-    sources: Vec<usize>,
+    sources: Range<usize>,
+    /// The line of the founder's balances as a member.
     founder_line: Option<usize>,
     /// The commission on the founder's own top-ups that may be takings.
-    commission: i128,
-    /// By line, how much of the unattributed advance it may hold.
-    exposures: BTreeMap<usize, i128>,
+    doubtful_commission: i128,
+    /// The lower and the upper bound, less the commission that the founder was not paid.
+    bounds: [i128; 2],
+    /// The flows that no attribution has used.
+    flows: NetFlows,
+    /// The lines of the last final batch.
+    final_lines: &'a [PayoutLine],
 }
 
-/// Has the members of `group` bear the advance, as far as its lines are overpaid, and appends that to `attributions`.
-fn attribute_advance(
-    lines: &mut [PayoutLine],
-    attributions: &mut Vec<Attribution>,
+/// From which part of a member's balance an advance is taken. An earlier final batch has paid the rest, so another choice than
+/// that batch's could take the unpaid value that a second stall needs.
+#[derive(Clone, Copy)]
+enum Share {
+    /// What it bore of this stall in the last final batch.
+    Borne,
+    /// That, and what was reserved for this stall.
+    Reserved,
+    Unpaid,
+}
+
+/// By line and stall, the value that may be part of that stall's advance or commission.
+type Exposures = BTreeMap<usize, BTreeMap<GroupId, i128>>;
+
+/// Returns the indices of the sorted `lines` that pay `key` in `currency` for `kind`.
+fn find_lines(lines: &[PayoutLine], kind: PayeeKind, key: PublicKey, currency: &Currency) -> Range<usize> {
+    let compare =
+        |PayoutLine { payee, .. }: &PayoutLine| (payee.kind, payee.key, &payee.currency).cmp(&(kind, key, currency));
+    lines.partition_point(|line| compare(line).is_lt())..lines.partition_point(|line| compare(line).is_le())
+}
+
+/// Returns the bounds of the advance of `founder` since the last of `batches` that paid it, and the flows of that period.
+fn measure_advance(
     batches: &[PayoutBatch],
     (group, founder, takings): (&GroupSettlement, PublicKey, i128),
-    get_rate: impl Fn(&Payee) -> CommissionRate,
-) -> Doubt {
-    let build_payee = |kind, key, id| Payee { kind, key, currency: group.currency.clone(), group: id };
-    let find_line = |lines: &[PayoutLine], kind, key, id| {
-        let payee = build_payee(kind, key, id);
-        lines.binary_search_by(|line| line.payee.cmp(&payee)).ok()
-    };
-    // Returns the index of the line of the account `id`, and the unpaid part of its balance in this stall.
-    let find_member = |lines: &[PayoutLine], id| {
-        let account = group.find_account(id)?;
-        let index = find_line(lines, PayeeKind::Member, account.key, None)?;
-        let balance = i128::from(account.owed_by_issuer) - lines[index].borne.get(&group.group).unwrap_or(&0);
-        Some((index, balance.min(lines[index].compute_payment()))).filter(|&(_, amount)| amount > 0)
-    };
-    let is_takings = |line: &PayoutLine| {
-        (line.payee.kind, line.payee.key, &line.payee.currency) == (PayeeKind::Stall, founder, &group.currency)
-    };
-    let rate = get_rate(&build_payee(PayeeKind::Stall, founder, Some(group.group)));
-    let mut doubt = Doubt {
-        group: group.group,
-        sources: (0..lines.len()).filter(|&index| is_takings(&lines[index])).collect(),
-        founder_line: find_line(lines, PayeeKind::Member, founder, None),
-        commission: rate.compute_commission(takings + compute_doubtful_deposits(group))
-            - rate.compute_commission(takings),
-        exposures: BTreeMap::new(),
-    };
+) -> Option<([i128; 2], NetFlows)> {
     // A founder's lines offset each other, so a batch that pays any of them has paid all.
-    let has_payment =
-        |batch: &&PayoutBatch| batch.lines.iter().any(|line| is_takings(line) && line.compute_payment() > 0);
-    let Some(batch) = batches.iter().rfind(has_payment) else { return doubt };
+    let (batch, lines) = batches.iter().rev().find_map(|batch| {
+        let lines = &batch.lines[find_lines(&batch.lines, PayeeKind::Stall, founder, &group.currency)];
+        lines.iter().any(|line| line.compute_payment() > 0).then_some((batch, lines))
+    })?;
     // Release 0.5 paid the takings in a line without a group.
-    let index =
-        [Some(group.group), None].into_iter().find_map(|id| find_line(&batch.lines, PayeeKind::Stall, founder, id));
-    let Some(paid_line) = index.map(|index| &batch.lines[index]) else { return doubt };
+    let paid_line =
+        [Some(group.group), None].iter().find_map(|id| lines.iter().find(|line| line.payee.group == *id))?;
     let (paid_takings, decrease) = (paid_line.owed, paid_line.payee.group.map_or(0, |_| paid_line.owed - takings));
-    let Some((advances, mut flows)) = compute_advance(group, batch, decrease) else { return doubt };
-    // The founder was not paid the commission on the advance.
+    let (advances, flows) = compute_advance(group, batch, decrease)?;
     let paid_rate = batch.own_rates.get(&paid_line.payee.get_row_key()).unwrap_or(&batch.commission_rate);
     let deduct_commission = |takings| takings - paid_rate.compute_commission(takings);
-    let [mut remainder, mut max_remainder] =
-        advances.map(|advance| deduct_commission(paid_takings) - deduct_commission((paid_takings - advance).max(0)));
-    // Each iteration exhausts `remainder`, an overpayment, an edge or a member's payment.
-    while remainder > 0
-        && let Some(source) = doubt.sources.iter().copied().find(|&index| lines[index].compute_overpayment() > 0)
-        && let Some((member, path)) = find_path(&flows, |id| find_member(lines, id).is_some())
-        && let Some((target, balance)) = find_member(lines, member)
-    {
-        let capacities = path.iter().map(|(payer, index)| flows.by_payer[payer][*index].1);
-        let amount = capacities.chain([lines[source].compute_overpayment(), balance]).fold(remainder, i128::min);
-        for (payer, index) in path {
-            flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
-        }
-        (remainder, max_remainder) = (remainder - amount, max_remainder - amount);
-        lines[source].paid_before -= amount;
-        lines[target].paid_before += amount;
-        *lines[target].borne.entry(group.group).or_default() += amount;
-        attributions.push(Attribution { group: group.group, source, target, amount });
-    }
-    let compute_exposure = |(member, receipts): (AccountId, i128)| {
-        let (index, balance) = find_member(lines, member)?;
-        Some((index, receipts.min(balance).min(max_remainder).max(0)))
-    };
-    doubt.exposures = flows.max_receipts.into_iter().filter_map(compute_exposure).collect();
-    doubt
+    let deduct_advance = |advance: i128| deduct_commission((paid_takings - advance).max(0));
+    Some((advances.map(|advance| deduct_commission(paid_takings) - deduct_advance(advance)), flows))
 }
 
-impl Attribution {
-    /// Counts `amount` of it as paid to the founder again.
-    fn revert_amount(&mut self, lines: &mut [PayoutLine], amount: i128) {
-        self.amount -= amount;
-        lines[self.source].paid_before += amount;
-        let target = &mut lines[self.target];
-        target.paid_before -= amount;
-        target.borne.entry(self.group).and_modify(|borne| *borne -= amount);
-        target.borne.retain(|_, borne| *borne > 0);
+impl Advance<'_> {
+    /// Returns what the founder's lines together are overpaid, which is negative if they have a payment left.
+    fn compute_deficit(&self, lines: &[PayoutLine]) -> i128 {
+        let own_lines = self.sources.clone().chain(self.founder_line).map(|index| &lines[index]);
+        own_lines.map(|line| line.compute_overpayment() - line.compute_payment()).sum()
     }
-}
 
-/// Reverts a part of the last of `attributions` whose founder has a line with a payment left, and returns its stall.
-fn release_attribution(lines: &mut [PayoutLine], attributions: &mut [Attribution]) -> Option<GroupId> {
-    attributions.iter_mut().rev().filter(|each| each.amount > 0).find_map(|attribution| {
-        let founder = &lines[attribution.source].payee;
-        let is_own = |line: &&PayoutLine| {
-            matches!(line.payee.kind, PayeeKind::Stall | PayeeKind::Member)
-                && (line.payee.key, &line.payee.currency) == (founder.key, &founder.currency)
+    /// Returns the line of the account `id`, and the part of that `share` of its balance in this stall that is neither paid nor borne.
+    fn find_member(&self, lines: &[PayoutLine], id: AccountId, share: Share) -> Option<(usize, i128)> {
+        let account = self.group.find_account(id)?;
+        let index = find_lines(lines, PayeeKind::Member, account.key, &self.group.currency).next()?;
+        let get_amount = |amounts: &BTreeMap<GroupId, i128>| amounts.get(&self.group.group).copied().unwrap_or(0);
+        let final_line = self.final_lines
+            [find_lines(self.final_lines, PayeeKind::Member, account.key, &self.group.currency)]
+        .first();
+        let max_amount = match share {
+            Share::Borne => get_amount(&final_line?.borne),
+            Share::Reserved => get_amount(&final_line?.borne) + get_amount(&final_line?.reserved),
+            Share::Unpaid => i128::MAX,
         };
-        let amount = lines.iter().filter(is_own).map(PayoutLine::compute_payment).sum::<i128>().min(attribution.amount);
-        attribution.revert_amount(lines, amount);
-        (amount > 0).then_some(attribution.group)
-    })
+        let balance = max_amount.min(account.owed_by_issuer.into()) - get_amount(&lines[index].borne);
+        // A later file can show that a founder's paid balance was takings, which its other lines then offset.
+        let own_lines = find_lines(lines, PayeeKind::Stall, account.key, &self.group.currency).chain([index]);
+        let unpaid: i128 = own_lines.map(|index| lines[index].compute_payment()).sum();
+        Some((index, balance.min(unpaid - lines[index].compute_overpayment()))).filter(|&(_, amount)| amount > 0)
+    }
+
+    /// Has members bear the lower bound, up to the founder's deficit. Returns whether any bears more than before.
+    fn attribute_to_members(&mut self, lines: &mut [PayoutLine], share: Share) -> bool {
+        let initial_bounds = self.bounds;
+        // Each iteration exhausts the lower bound, the deficit, an overpayment, an edge or a member's payment.
+        while let max_amount @ 1.. = self.bounds[0].min(self.compute_deficit(lines))
+            && let Some(source) = self.sources.clone().find(|&index| lines[index].compute_overpayment() > 0)
+            && let Some((member, path)) = find_path(&self.flows, |id| self.find_member(lines, id, share).is_some())
+            && let Some((target, balance)) = self.find_member(lines, member, share)
+        {
+            let capacities = path.iter().map(|(payer, index)| self.flows.by_payer[payer][*index].1);
+            let amount = capacities.chain([lines[source].compute_overpayment(), balance]).fold(max_amount, i128::min);
+            for (payer, index) in path {
+                self.flows.by_payer.entry(payer).and_modify(|payees| payees[index].1 -= amount);
+            }
+            self.bounds = self.bounds.map(|bound| bound - amount);
+            lines[source].paid_before -= amount;
+            lines[target].paid_before += amount;
+            *lines[target].borne.entry(self.group.group).or_default() += amount;
+        }
+        self.bounds != initial_bounds
+    }
+
+    /// Returns, by line, how much of the advance each member can hold at most.
+    fn list_max_shares(&self, lines: &[PayoutLine]) -> BTreeMap<usize, i128> {
+        let receipts = list_reachable_receipts(&self.flows).into_iter().chain(self.flows.max_receipts.iter().copied());
+        let compute_share = |(member, receipts): (AccountId, i128)| {
+            let (index, balance) = self.find_member(lines, member, Share::Unpaid)?;
+            Some((index, receipts.min(balance).min(self.bounds[1])))
+        };
+        receipts.filter_map(compute_share).collect()
+    }
 }
 
-fn reserve_doubtful_value(lines: &mut [PayoutLine], doubts: &[Doubt], limits: &ReserveLimits) {
-    let reserve = |lines: &mut [PayoutLine], index: usize, group, amount: i128| {
-        let amount = amount.min(lines[index].compute_payment()).max(0);
-        lines[index].reserved.extend((amount > 0).then_some((group, amount)));
-        amount
-    };
-    for Doubt { group, sources, founder_line, commission, exposures } in doubts {
-        let limit_amount = |line: &PayoutLine, amount| apply_limit(limits, *group, line.payee.key, amount);
-        let uncovered = commission
-            - founder_line.map_or(0, |index| reserve(lines, index, *group, limit_amount(&lines[index], *commission)));
-        let overpayment: i128 = sources.iter().map(|&index| lines[index].compute_overpayment()).sum();
-        // The founder may have covered its overpayment with another founder's advance.
-        let get_exposure = |other: &Doubt| {
-            let (&index, &exposure) = other.exposures.get_key_value(founder_line.as_ref()?)?;
-            Some(apply_limit(limits, other.group, lines[index].payee.key, exposure))
-        };
-        let foreign: i128 = doubts.iter().filter_map(get_exposure).sum();
-        for (&index, &exposure) in exposures {
-            reserve(lines, index, *group, limit_amount(&lines[index], exposure.min(overpayment + uncovered + foreign)));
+/// Returns what has reached each member that the founder's payments can have reached.
+fn list_reachable_receipts(flows: &NetFlows) -> BTreeMap<AccountId, i128> {
+    let (mut payers, mut receipts) = (vec![FOUNDER], BTreeMap::new());
+    while let Some(payer) = payers.pop() {
+        let edges = flows.by_payer.get(&payer).into_iter().flatten();
+        for &(payee, amount) in edges.filter(|&&(payee, amount)| amount > 0 && payee != FOUNDER) {
+            payers.extend((!receipts.contains_key(&payee)).then_some(payee));
+            *receipts.entry(payee).or_default() += amount;
         }
     }
+    receipts
+}
+
+/// Returns what members may bear beyond `lines`, if each founder's deficit grows by all that it may bear or owe itself.
+fn list_exposures(lines: &[PayoutLine], advances: &[Advance]) -> Exposures {
+    let mut exposures = Exposures::new();
+    for advance in advances {
+        if let Some(index) = advance.founder_line {
+            exposures.entry(index).or_default().insert(advance.group.group, advance.doubtful_commission);
+        }
+    }
+    let max_shares = Vec::from_iter(advances.iter().map(|advance| advance.list_max_shares(lines)));
+    let mut has_changed = true;
+    while std::mem::take(&mut has_changed) {
+        for (advance, max_shares) in advances.iter().zip(&max_shares) {
+            let own_exposures = advance.founder_line.and_then(|index| exposures.get(&index));
+            let max_deficit = advance.compute_deficit(lines) + own_exposures.map_or(0, |each| each.values().sum());
+            for (&index, &max_share) in max_shares {
+                let exposure = exposures.entry(index).or_default().entry(advance.group.group).or_default();
+                let amount = max_share.min(max_deficit).max(*exposure);
+                has_changed |= std::mem::replace(exposure, amount) != amount;
+            }
+        }
+    }
+    exposures
+}
+
+/// Returns the stalls that are registered, or that one of `batches` may have paid although they no longer are.
+fn list_paid_stalls(batches: &[PayoutBatch], terms: &Terms) -> BTreeSet<GroupId> {
+    // Release 0.5 recorded no registration, and only a stall that is declared lost can be dropped.
+    let is_old = |batch: &&PayoutBatch| batch.registered_groups.is_empty();
+    let old_groups = batches.iter().filter(is_old).flat_map(|batch| batch.log_lengths.keys());
+    let groups = batches.iter().flat_map(|batch| &batch.registered_groups).chain(&terms.registered_groups);
+    groups.chain(old_groups.filter(|group| terms.lost_groups.contains(group))).copied().collect()
 }
 
 /// Sets the earlier payments against the `lines` that their value has moved to, and reserves what may have moved. `lines` are
 /// sorted by payee, and follow `batches`.
 ///
-/// Members bear the advances first, because a member may be a founder whose balance would otherwise cover its own overpayment too.
-/// A founder's other lines then take its advance back from the members.
+/// What a member bears or may bear can cause a deficit of that member as a founder, so both steps repeat until nothing changes. No
+/// step takes anything back. The result therefore stays the same once any part of its payments has been made.
 pub(crate) fn offset_earlier_payments(
     lines: &mut [PayoutLine],
     batches: &[PayoutBatch],
@@ -240,21 +265,40 @@ pub(crate) fn offset_earlier_payments(
     limits: &ReserveLimits,
     get_rate: impl Fn(&Payee) -> CommissionRate,
 ) {
-    let (mut attributions, stalls) = (Vec::new(), settlement.iter_registered_takings(terms));
-    let doubts =
-        Vec::from_iter(stalls.map(|stall| attribute_advance(lines, &mut attributions, batches, stall, &get_rate)));
-    offset_overpayments(lines, terms);
-    let mut released_groups = BTreeSet::new();
-    while let Some(group) = release_attribution(lines, &mut attributions) {
-        released_groups.insert(group);
-        // Another stall's advance may have lacked the released balance.
-        for stall in settlement.iter_registered_takings(terms).filter(|each| !released_groups.contains(&each.0.group)) {
-            for mut attribution in Vec::from_iter(attributions.extract_if(.., |each| each.group == stall.0.group)) {
-                attribution.revert_amount(lines, attribution.amount);
-            }
-            attribute_advance(lines, &mut attributions, batches, stall, &get_rate);
+    let stall_ids = list_paid_stalls(batches, terms);
+    let final_lines = batches.iter().rfind(|batch| batch.is_final).map_or(&[][..], |batch| &batch.lines);
+    let build_advance = |stall @ (group, founder, takings): (_, PublicKey, i128)| {
+        let (bounds, flows) = measure_advance(batches, stall).unwrap_or_default();
+        let GroupSettlement { group: id, currency, .. } = group;
+        let payee = Payee { kind: PayeeKind::Stall, key: founder, currency: currency.clone(), group: Some(*id) };
+        let rate = if terms.registered_groups.contains(id) { get_rate(&payee) } else { CommissionRate::default() };
+        Advance {
+            group,
+            sources: find_lines(lines, PayeeKind::Stall, founder, &group.currency),
+            founder_line: find_lines(lines, PayeeKind::Member, founder, &group.currency).next(),
+            doubtful_commission: rate.compute_commission(takings + compute_doubtful_deposits(group))
+                - rate.compute_commission(takings),
+            bounds,
+            flows,
+            final_lines,
         }
-        offset_overpayments(lines, terms);
+    };
+    let mut advances = Vec::from_iter(settlement.iter_takings(terms, &stall_ids).map(build_advance));
+    advances.retain(|advance| advance.bounds[1] > 0 || advance.doubtful_commission > 0);
+    let mut attribute_share = |share| advances.iter_mut().any(|advance| advance.attribute_to_members(lines, share));
+    while [Share::Borne, Share::Reserved, Share::Unpaid].into_iter().any(&mut attribute_share) {}
+    let exposures = list_exposures(lines, &advances);
+    offset_overpayments(lines, terms);
+    for (index, exposures) in exposures {
+        let Payee { key, currency, .. } = &lines[index].payee;
+        let (key, stall_lines) = (*key, find_lines(lines, PayeeKind::Stall, *key, currency));
+        for (group, exposure) in exposures {
+            let mut remainder = apply_limit(limits, group, key, exposure);
+            for index in [index].into_iter().chain(stall_lines.clone()) {
+                let amount = remainder.min(lines[index].compute_payment());
+                lines[index].reserved.extend((amount > 0).then_some((group, amount)));
+                remainder -= amount;
+            }
+        }
     }
-    reserve_doubtful_value(lines, &doubts, limits);
 }

@@ -521,6 +521,56 @@ fn stalls_with_the_same_members_are_paid_no_more_than_they_took_in_and_refunded(
     }
 }
 
+/// Bugs 3620 and 3621. Every batch must also stay the same when it is repeated.
+#[test]
+fn late_lists_of_transfers_do_not_change_what_two_stalls_are_paid() {
+    let seed_count = std::env::var("TAKINGS_SEED_COUNT").map_or(200, |text| text.parse().unwrap());
+    for seed in 0..seed_count {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let rate_percent = [0, 0, 10][rng.random_range(0..3)];
+        let stalls = [0, 1].map(|index| {
+            let mut stall = Scenario::open_stall(index, rate_percent, false);
+            FIRST_DAY.into_iter().for_each(|step| stall.run_step(step));
+            for _ in 0..rng.random_range(1..12) {
+                match generate_step(&mut rng, stall.model.payments.len()) {
+                    Step::Refund { .. } if seed % 2 == 0 => {}
+                    step => stall.run_step(step),
+                }
+            }
+            stall.check_final_batch(&format!("seed {seed}"));
+            stall
+        });
+        for (is_swapped, has_totals) in [(false, true), (false, false), (true, true), (true, false)] {
+            // The last two files of each stall are of its closed log, and only the last has the list.
+            let sum_payments = |schedule: &[[bool; 2]]| {
+                let mut joint = Scenario { is_old_batch: !has_totals, ..Scenario::new(rate_percent, true) };
+                joint.swapped_group = is_swapped.then(|| *stalls[1].stall.ledger.group());
+                joint.pay_files(stalls.iter().flat_map(|stall| stall.batch_files[0].clone()).collect(), false);
+                for has_lists in schedule {
+                    let list_files = |(stall, &has_list): (&Scenario, &bool)| {
+                        stall.batch_files[stall.batch_files.len() - 2 + usize::from(has_list)].clone()
+                    };
+                    joint.pay_files(stalls.iter().zip(has_lists).flat_map(list_files).collect(), true);
+                }
+                let lines = &joint.journal.batches().last().unwrap().lines;
+                let overpayment: i128 = lines.iter().map(|line| line.compute_overpayment()).sum();
+                let refunded: i128 = stalls.iter().map(|stall| stall.model.refunded_takings).sum();
+                assert!(overpayment <= refunded, "seed {seed}, {schedule:?}: {lines:?}");
+                joint.paid_totals.values().sum::<i128>()
+            };
+            let expected = sum_payments(&[[true; 2]]);
+            for has_lists in [[false, true], [true, false]] {
+                let context = format!("seed {seed}, is_swapped {is_swapped}, has_totals {has_totals}, {has_lists:?}");
+                for total in [sum_payments(&[has_lists, [true; 2]]), sum_payments(&[[false; 2], has_lists, [true; 2]])]
+                {
+                    // Two founders can each cover a refund with a balance, so there it matters which recipient bears an advance.
+                    assert!(total == expected || is_swapped && seed % 2 == 1, "{total} of {expected}; {context}");
+                }
+            }
+        }
+    }
+}
+
 /// Bug 3331.
 #[test]
 fn member_bears_an_advance_only_from_its_balance_at_that_stall() {

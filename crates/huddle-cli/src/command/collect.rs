@@ -114,12 +114,12 @@ impl CollectCommand {
                 let (transmits, report) = collector.handle_frame(read_clock(), source, &payload);
                 send_frames(transmits);
                 match report {
-                    Some(Report::Statement { file, missing_block_count }) => {
+                    Some(Report::Statement { file, missing_block_count, has_stored_blocks }) => {
                         // No device is polled meanwhile, so the clock stops.
                         let paused_at = std::time::Instant::now();
                         if let Some(statement) = register.save_statement(&file)? {
                             collector.confirm_statement();
-                            register.add_statement(&statement, missing_block_count)?;
+                            register.add_statement(&statement, missing_block_count, has_stored_blocks)?;
                         }
                         start.set(start.get() + paused_at.elapsed());
                     }

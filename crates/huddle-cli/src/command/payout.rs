@@ -182,8 +182,8 @@ fn describe_reservations(line: &PayoutLine) -> impl Iterator<Item = String> {
     let key = line.payee.key;
     line.reserved.iter().map(move |(group, &amount)| {
         format!(
-            "RESERVED \"{}\" ({key}): {} is owed only if it did not come from the takings of stall {group}, and no statement \
-             lists that stall's transfers. Add one that this release has saved from a whole log, or find in `huddle export \
+            "RESERVED \"{}\" ({key}): {} is owed only if it did not come from the takings of stall {group}, and the statements \
+             lack the transfers of that stall or of one that has paid its founder. Add one that this release has saved from a whole log, or find in `huddle export \
              --all` how much did, and pass --reserve-limit {group}:{key}=AMOUNT. Pay none of it outside the batches",
             line.name,
             line.payee.currency.format_money(amount)

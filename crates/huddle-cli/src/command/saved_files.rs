@@ -80,6 +80,14 @@ fn covers_attestation(new: &VerifiedStatement, old: &VerifiedStatement) -> bool 
     })
 }
 
+/// Returns whether `new` lists each transfer of `old` that a settlement can use. That reads only the lists of the longest log.
+fn covers_transfers(new: &VerifiedStatement, old: &VerifiedStatement) -> bool {
+    let collect_positions = |statement: &VerifiedStatement| {
+        BTreeSet::from_iter(statement.iter_listed_transfers().map(|(position, _)| position))
+    };
+    new.log() != old.log() || collect_positions(new).is_superset(&collect_positions(old))
+}
+
 /// Fails unless the proof `content` may replace the file at `path`. Returns whether that file must be kept beside it.
 fn check_proof_replaceable(path: &Path, content: &str, verifier: &MemoizingVerifier) -> Result<bool> {
     let is_comparable = path.metadata()?.len() <= huddle_ledger::MAX_FILE_BYTES;
@@ -94,7 +102,9 @@ fn check_proof_replaceable(path: &Path, content: &str, verifier: &MemoizingVerif
     };
     let new = verify_proof_file(content.as_bytes(), None, verifier)?;
     match (&new, &old, covers_proof(&new, &old)) {
-        (Proof::Statement(new), Proof::Statement(old), true) => Ok(!covers_attestation(new, old)),
+        (Proof::Statement(new), Proof::Statement(old), true) => {
+            Ok(!covers_attestation(new, old) || !covers_transfers(new, old))
+        }
         (Proof::Receipt(_) | Proof::SaleReceipt(_), Proof::Receipt(_) | Proof::SaleReceipt(_), is_covered) => {
             Ok(!is_covered)
         }
@@ -112,7 +122,7 @@ fn keep_copy(path: &Path, extension: &str) -> Result<PathBuf> {
 }
 
 /// Writes the proof `content`, unless `path` holds a file of another kind or a statement that it does not continue. A
-/// replaced receipt or attestation that it does not cover is kept at the returned path. It waits up to `lock_timeout` for the
+/// replaced receipt, attestation or list of transfers that it does not cover is kept at the returned path. It waits up to `lock_timeout` for the
 /// directory's lock.
 pub fn write_proof_file(path: &Path, content: &str, lock_timeout: Duration) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory_within(path, lock_timeout)?;
@@ -260,7 +270,7 @@ pub fn commit_export(path: &Path, file: OutputFile, is_current: bool) -> Result<
 mod tests {
     use huddle_ledger::Statement;
     use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis, derive_key, derive_seed};
-    use huddle_types::{AccountId, Currency, Genesis, Operation, VendorIdentity};
+    use huddle_types::{AccountId, Currency, Genesis, Operation, TopUp, VendorIdentity};
 
     use super::*;
 
@@ -274,6 +284,26 @@ mod tests {
         let is_replaced = write_proof_file(file.path(), &new, LOCK_TIMEOUT).is_ok();
         assert_eq!(std::fs::read_to_string(file.path()).unwrap(), if is_replaced { new } else { old });
         is_replaced
+    }
+
+    /// Bug 3622.
+    #[test]
+    fn statement_with_transfers_that_the_new_one_lacks_is_kept() {
+        let mut genesis = huddle_ledger::sale_testing::create_stall_genesis(0, 0);
+        genesis.extension.vendor = None;
+        let mut stall = TestGroup::new(genesis);
+        let (member, operator_key) = (stall.join_by_invite(), huddle_ledger::sale_testing::derive_operator_key());
+        let top_up = TopUp::issue(*stall.ledger.group(), derive_key(FOUNDER).get_public_key(), 5, 1, &operator_key);
+        stall.submit_operation(FOUNDER, Operation::Deposit(Box::new(top_up.deposit))).unwrap();
+        stall.submit_operation(FOUNDER, Operation::new_transfer(member, 5)).unwrap();
+        let listed = stall.export_sales_statement(..);
+        let [listed, unlisted] = [listed.clone(), listed.with_founder_transfers(Vec::new())]
+            .map(|statement| Proof::Statement(Box::new(statement)).to_json());
+        let directory = tempfile::tempdir().unwrap();
+        let write_statement =
+            |content| write_proof_file(&directory.path().join("bar.json"), content, LOCK_TIMEOUT).unwrap();
+        assert_eq!([&unlisted, &listed, &listed].map(|content| write_statement(content)), [None, None, None]);
+        assert_eq!(std::fs::read_to_string(write_statement(&unlisted).unwrap()).unwrap(), listed);
     }
 
     /// Bug 3203.

@@ -86,7 +86,10 @@ impl StatementCommand {
         if let Some(path) = &self.output_file
             && let Some(copy_path) = write_proof_file(path, &view.file, self.timeout.to_duration())?
         {
-            eprintln!("The replaced statement has another answer to the operator, and is now {}.", copy_path.display());
+            eprintln!(
+                "The replaced statement has another answer to the operator or further transfers, and is now {}.",
+                copy_path.display()
+            );
         }
         if self.output_file.is_some() {
             group.client.record_saved_statement(&view).await?;

@@ -114,3 +114,26 @@ async fn stall_whose_till_is_declared_lost_need_not_order_a_block() {
     assert!(operator.run_collector(network, option).await.expect_json(3)["problems"][0].to_string().contains(key));
     operator.run_collector(network, &format!("{option} --lost-device {key}")).await.expect_json(0);
 }
+
+/// Bug 3623.
+#[tokio::test]
+async fn each_standby_of_a_lost_till_must_hold_a_block() {
+    let mut festival = Festival::start().await;
+    let (operator, network) = (&festival.operator, &festival.network);
+    let [mut sam, mut sue] = [network.start_phone("Sam").await, network.start_phone("Sue").await];
+    for (phone, name) in [(&sam, "Sam"), (&sue, "Sue")] {
+        phone.run_line(format!("join {} --name {name}", festival.till.run_text(&["invite"]).await)).await;
+    }
+    let [till_key, sam_key] =
+        [festival.till.run_line("status").await["key"].take(), sam.run_line("status").await["key"].take()];
+    festival.till.process.kill().await.unwrap();
+    sam.process.kill().await.unwrap();
+    operator.run_text(format!("issuer block {} --key issuer.key", festival.ticket["ticket_key"])).await;
+    operator.run_text("issuer block-list --key issuer.key --output blocks.bin").await;
+    let options = format!("--blocks blocks.bin --lost-device {}", till_key.as_str().unwrap());
+    let problems = operator.run_collector(network, &options).await.expect_json(3)["problems"].to_string();
+    assert!(problems.contains(sam_key.as_str().unwrap()), "{problems}");
+    sue.process.kill().await.unwrap();
+    let _sam = network.start_phone("Sam").await;
+    operator.run_collector(network, &options).await.expect_json(0);
+}

@@ -20,7 +20,7 @@ use crate::command::settle::staleness::format_age;
 use crate::spreadsheet::{encode_sheet, escape_text};
 
 const FILE_NAME: &str = "collected.csv";
-const HEADER: [&str; 12] = [
+const HEADER: [&str; 13] = [
     "name",
     "group",
     "vendor_key",
@@ -33,6 +33,7 @@ const HEADER: [&str; 12] = [
     "block_list",
     "list_holders",
     "voters",
+    "staff",
 ];
 
 /// One row of `collected.csv`.
@@ -57,6 +58,9 @@ struct StallRow {
     /// Each must hold a list's segments, because the group does not order those.
     #[serde(skip)]
     voters: BTreeSet<String>,
+    /// Each must hold the list if the stall can order no block, because any may open a failover stall.
+    #[serde(skip)]
+    staff: BTreeSet<String>,
     /// By the collector's clock.
     #[serde(serialize_with = "serialize_time")]
     seen_at: Timestamp,
@@ -77,6 +81,14 @@ fn list_voter_keys(statement: &VerifiedStatement) -> Vec<PublicKey> {
     roster.voters.iter().map(|voter| voter.key).collect()
 }
 
+/// Lists the devices of a vendor's stall that have not left it.
+fn list_staff_keys(statement: &VerifiedStatement) -> Vec<PublicKey> {
+    let founder = statement.genesis().extension.vendor.as_ref().map(|_| statement.genesis().founder);
+    let keys = BTreeSet::from_iter(statement.list_other_staff().into_iter().map(|(key, _)| key).chain(founder));
+    let accounts = statement.list_accounts().into_iter().filter(|each| each.is_open() && !each.extension.is_customer);
+    accounts.map(|account| account.key).filter(|key| keys.contains(key)).collect()
+}
+
 impl StallRow {
     fn from_statement(statement: &VerifiedStatement) -> Self {
         let (genesis, accounts) = (statement.genesis(), statement.list_accounts());
@@ -94,11 +106,12 @@ impl StallRow {
             block_list: String::new(),
             list_holders: BTreeSet::new(),
             voters: list_voter_keys(statement).iter().map(format_device).collect(),
+            staff: list_staff_keys(statement).iter().map(format_device).collect(),
             seen_at: Timestamp::from_second(Timestamp::now().as_second()).unwrap_or_default(),
         }
     }
 
-    fn format_cells(&self) -> [String; 12] {
+    fn format_cells(&self) -> [String; 13] {
         let join_devices = |devices: &BTreeSet<String>| escape_text(&Vec::from_iter(devices.clone()).join(" "));
         [
             escape_text(&self.name),
@@ -113,6 +126,7 @@ impl StallRow {
             escape_text(&self.block_list),
             join_devices(&self.list_holders),
             join_devices(&self.voters),
+            join_devices(&self.staff),
         ]
     }
 }
@@ -134,6 +148,7 @@ fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
         let [names, vendor_keys, lists, holders, voters] =
             ["name", "vendor_key", "block_list", "list_holders", "voters"].map(read_optional_texts);
         let (names, vendor_keys, lists, holders, voters) = (names?, vendor_keys?, lists?, holders?, voters?);
+        let staff = read_optional_texts("staff")?;
         let split_devices = |text: &str| text.split_whitespace().map(str::to_owned).collect();
         let rows = (0..sheet.rows.len()).map(|index| StallRow {
             name: names[index].clone(),
@@ -147,6 +162,7 @@ fn read_rows(path: &Path) -> Result<BTreeMap<GroupId, StallRow>> {
             block_list: lists[index].clone(),
             list_holders: split_devices(&holders[index]),
             voters: split_devices(&voters[index]),
+            staff: split_devices(&staff[index]),
             seen_at: times[index],
         });
         Ok(rows.map(|row| (row.group, row)).collect())
@@ -162,8 +178,8 @@ pub struct Register {
     has_segments: bool,
     /// The devices that the operator has declared lost, from [`format_device`].
     lost_devices: BTreeSet<String>,
-    /// The keys of the voters that this run's statements name, by [`format_device`].
-    voter_keys: BTreeMap<String, PublicKey>,
+    /// The keys of the voters and the staff that this run's statements name, by [`format_device`].
+    device_keys: BTreeMap<String, PublicKey>,
     rows: BTreeMap<GroupId, StallRow>,
     /// The stalls that have answered in this run, each with its longest log and the most blocks that a device with that log
     /// lacked. Former staff do not learn what the stall has ordered since.
@@ -197,7 +213,7 @@ impl Register {
         };
         let has_segments = !blocks.segments.is_empty();
         let lost_devices = lost_devices.iter().map(format_device).collect();
-        let (voter_keys, rows, seen_groups, problems) = Default::default();
+        let (device_keys, rows, seen_groups, problems) = Default::default();
         let mut register = Self {
             directory,
             issuer,
@@ -205,7 +221,7 @@ impl Register {
             block_list,
             has_segments,
             lost_devices,
-            voter_keys,
+            device_keys,
             rows,
             seen_groups,
             problems,
@@ -254,7 +270,12 @@ impl Register {
     }
 
     /// Updates the row of the stall of the saved `statement`.
-    pub fn add_statement(&mut self, statement: &VerifiedStatement, missing_block_count: usize) -> Result<()> {
+    pub fn add_statement(
+        &mut self,
+        statement: &VerifiedStatement,
+        missing_block_count: usize,
+        has_stored_blocks: bool,
+    ) -> Result<()> {
         let row = StallRow::from_statement(statement);
         let attestation = statement.get_known_stalls().and_then(|known| known.get_attestation());
         if row.vendor_key.is_some() && attestation.is_none_or(|each| each.challenge != Some(self.challenge)) {
@@ -273,19 +294,20 @@ impl Register {
                 row.name, row.group
             );
         }
-        self.voter_keys.extend(list_voter_keys(statement).into_iter().map(|key| (format_device(&key), key)));
+        let keys = list_voter_keys(statement).into_iter().chain(list_staff_keys(statement));
+        self.device_keys.extend(keys.map(|key| (format_device(&key), key)));
         let path = self.directory.join(FILE_NAME);
         let _lock = lock_parent_directory(&path);
         self.load_rows()?;
         let closing_row = self.rows.get(&row.group).filter(|old| old.state != "open" && old.entries > row.entries);
         let seen = self.seen_groups.entry(row.group).or_default();
         *seen = closing_row.map_or((row.entries, missing_block_count), |old| (old.entries, 0)).max(*seen);
-        let (is_holder, missing_block_count) = (missing_block_count == 0, seen.1);
+        let missing_block_count = seen.1;
         let old = self.rows.remove(&row.group).unwrap_or_else(|| row.clone());
         let mut answer = (old.missing_blocks, old.block_list.clone(), old.list_holders.clone());
         if !self.block_list.is_empty() {
             let mut holders = if old.block_list == self.block_list { answer.2 } else { BTreeSet::new() };
-            holders.extend(statement.get_exporter().filter(|_| is_holder).as_ref().map(format_device));
+            holders.extend(statement.get_exporter().filter(|_| has_stored_blocks).as_ref().map(format_device));
             answer = (Some(missing_block_count), self.block_list.clone(), holders);
         }
         let (missing_blocks, block_list, list_holders) = answer;
@@ -324,22 +346,33 @@ impl Register {
         vendors.retain(|vendor| !seen_keys.contains(&vendor.key));
         let mut stalls = Vec::from_iter(std::mem::take(&mut self.rows).into_values());
         let mut stalls_without_list = BTreeSet::new();
+        // A device holds one list for all of its stalls.
+        let answered_rows = stalls.iter().filter(|row| row.block_list == self.block_list);
+        let holders = BTreeSet::from_iter(answered_rows.flat_map(|row| row.list_holders.iter().cloned()));
         for row in &mut stalls {
             row.missing_blocks = self.count_missing_blocks(row);
+            let has_lost_quorum = row.missing_blocks.is_some() && self.has_lost_quorum(row);
+            let unanswered_devices: Vec<&String> = match has_lost_quorum {
+                true => row.staff.difference(&holders).filter(|&each| !self.lost_devices.contains(each)).collect(),
+                false => self.iter_unanswered_voters(row).collect(),
+            };
             let cause = match row.missing_blocks {
                 Some(0) => continue,
                 // It sells nothing more, and its staff hold the blocks for their next stall.
-                Some(_) if self.has_lost_quorum(row) => continue,
+                Some(_) if has_lost_quorum && unanswered_devices.is_empty() => continue,
                 // Such a stall may be lost, or not on this walk.
                 _ if !self.seen_groups.contains_key(&row.group) => {
                     stalls_without_list
                         .extend((row.state == "open" && !self.block_list.is_empty()).then_some(row.group));
                     continue;
                 }
+                Some(_) if has_lost_quorum => {
+                    "does not hold --blocks, and can open a failover stall; collect again in its range".to_owned()
+                }
                 Some(count) => format!("lacks {count} block(s), or has no quorum to order them; collect again"),
                 None => "has not answered, and may lack blocks of --blocks; collect again in its range".to_owned(),
             };
-            let keys = self.iter_unanswered_voters(row).filter_map(|device| self.voter_keys.get(device));
+            let keys = unanswered_devices.into_iter().filter_map(|device| self.device_keys.get(device));
             let advice =
                 String::from_iter(keys.map(|key| format!(", or pass --lost-device {key} if that one is gone")));
             self.add_problem(format!("a device of \"{}\" ({}) {cause}{advice}", row.name, row.group));

@@ -35,6 +35,23 @@ async fn takings_are_paid_once_whichever_batch_lists_the_stall() {
     }
 }
 
+/// Bug 3625.
+#[tokio::test]
+async fn spent_takings_are_paid_once_although_their_stall_is_no_longer_listed() {
+    let event = Event::create().await;
+    event.close_listed_stall();
+    let mut stall = take_top_up(&event);
+    event.save_answer("bar", &mut stall, FOUNDER);
+    event.run_payout("--stalls stalls.csv").await.expect_text(0);
+    let recipient = stall.join_by_invite();
+    stall.submit_operation(FOUNDER, Operation::new_transfer(recipient, 1000)).unwrap();
+    event.close_stall("bar", &mut stall);
+    for options in [format!("--lost-stall {}", stall.ledger.group()), String::new()] {
+        assert!(event.run_final_payout(&options).await.expect_text(0).contains("NOT PAID"));
+        assert_eq!((event.sum_payments(get_key(recipient)), event.sum_rows(|_| true)), (0, 12_000));
+    }
+}
+
 /// Bug 2204.
 #[tokio::test]
 async fn takings_of_a_group_whose_ticket_holders_vote_are_paid_once_it_is_closed() {
