@@ -69,7 +69,7 @@ impl TicketUsage {
 
 impl HeldTicket {
     /// Returns the end of the offsets that are signed for `group`.
-    pub(crate) fn get_signed_end_in(&self, group: &GroupId) -> Amount {
+    pub fn get_signed_end_in(&self, group: &GroupId) -> Amount {
         self.usage.groups.get(group).and_then(|used| used.signed.last()).map_or(0, |range| range.end)
     }
 

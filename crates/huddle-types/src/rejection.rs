@@ -57,7 +57,7 @@ pub enum Rejection {
     NotHost,
     /// the ticket is not valid in this group; use one from the group's issuer, in its currency
     InvalidTicket,
-    /// another device uses the ticket in this group; pay with that device, or ask the issuer for a replacement
+    /// the ticket was used here with another kind of code or by another device; pay that way, or use another ticket
     TicketUsed,
     /// the ticket is blocked; ask its issuer for a replacement
     TicketBlocked,

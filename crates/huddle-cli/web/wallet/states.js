@@ -41,7 +41,7 @@ const REASON_TEXTS = {
   ambiguous_account: "Another member has this name, or one like it. Nothing was paid. Choose the member again.",
   ambiguous_participants: "A member joined or left around that time. No share counts. Split it again.",
   ticket_exhausted: "The ticket has too little left. Add another ticket.",
-  ticket_used: "Another device used this ticket here. Pay from that device.",
+  ticket_used: "This ticket was used here with another code or device. Pay that way, or add another ticket.",
   deposit_used: "This top-up was already credited.",
   refund_too_large: "More than the rest of the payment. Refund less.",
   stale_refund: "The refund waited too long. Send it again.",

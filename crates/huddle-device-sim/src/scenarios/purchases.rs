@@ -384,6 +384,18 @@ fn top_up_of_the_visit_pays_with_the_printed_code_after_a_purchase_with_the_ledg
     assert_eq!(shop.sum_ticket_values(), 400);
 }
 
+/// Bug 3761.
+#[test]
+fn leaver_pays_the_printed_code_from_a_ticket_that_its_account_has_not_used() {
+    let mut shop = Shop::open(1, &[1000, 500]);
+    assert_eq!(shop.buy(&shop.get_ledger_code(), "member", 100, NEW_ID), "applied");
+    shop.leave_stall();
+    shop.advance_seconds(20);
+    assert_eq!(shop.buy_with_printed_code("visitor", 500), "applied");
+    assert_eq!(shop.buy_with_printed_code("used", 100), "ticket_used");
+    assert_eq!(shop.buy(&shop.get_ledger_code(), "returned", 100, FURTHER_ORDER), "applied");
+}
+
 #[test]
 fn subscription_to_a_visited_stall_has_the_purchases_after_a_join() {
     let mut shop = Shop::open(1, &[100, 2000]);

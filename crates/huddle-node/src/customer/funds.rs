@@ -21,7 +21,8 @@ struct Remainder {
 /// What a device can spend at one stall.
 pub(crate) struct Funds<'a> {
     genesis: &'a Genesis,
-    /// Top-ups precede tickets, the oldest come first, and those that the stall has refused come last.
+    /// Top-ups precede tickets, the oldest come first, and those that the stall has refused, or this device's account there has
+    /// drawn on, come last.
     remainders: Vec<Remainder>,
     refused_sources: &'a RefusedSources,
     blocked_sources: &'a RefusedSources,
@@ -67,7 +68,8 @@ fn avoid_refused_sources(
 
 impl<'a> Funds<'a> {
     pub fn new(genesis: &'a Genesis, tables: &'a CustomerTables, tickets: &[HeldTicket]) -> Self {
-        let (purchases, mut remainders) = (tables.get_purchases(genesis.compute_group_id()), Vec::new());
+        let group_id = genesis.compute_group_id();
+        let (purchases, mut remainders) = (tables.get_purchases(group_id), Vec::new());
         for record in purchases.top_ups.values() {
             let Some(foreign) = record.foreign_use else { continue };
             let (source, grant) = record.top_up.to_source();
@@ -88,7 +90,14 @@ impl<'a> Funds<'a> {
             capped_value = capped_value.saturating_add(value - amount);
             remainders.push(Remainder { source, grant, start: held.get_signed_end(), amount });
         }
-        remainders.sort_by_key(|remainder| purchases.get_source_use(&remainder.source).refusal_count);
+        let is_used_by_account = |source: PaymentSource| {
+            accepted
+                .iter()
+                .any(|held| held.bearer.ticket.to_source().0 == source && held.get_signed_end_in(&group_id) > 0)
+        };
+        remainders.sort_by_key(|each| {
+            (purchases.get_source_use(&each.source).refusal_count, is_used_by_account(each.source))
+        });
         Self {
             genesis,
             remainders,
