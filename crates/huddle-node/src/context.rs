@@ -2,9 +2,9 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
-use huddle_engine::{Config, Metrics};
+use huddle_engine::{Config, Engine, Metrics};
 use huddle_types::{GroupId, Instant, ReadHorizon, SecretKey, TimestampMs, Transmit};
 
 use crate::customer::Customer;
@@ -70,9 +70,20 @@ pub(crate) struct Context {
     pub counters: Counters,
     /// Every group has got the frames that arrived before this time, in microseconds.
     pub read_until_us: AtomicU64,
+    /// True from `enter_background` until `enter_foreground`. Both set it before they visit the groups.
+    pub is_in_background: AtomicBool,
 }
 
 impl Context {
+    /// Puts `engine` to sleep if the device is in the background. The caller holds the lock of its group, so a concurrent change
+    /// of mode reaches `engine` afterwards.
+    pub fn apply_background_mode(&self, engine: &mut Engine) {
+        if self.is_in_background.load(Ordering::SeqCst) {
+            // A halted engine is silent, and keeps the request.
+            let _ = engine.sleep(self.environment.read_monotonic());
+        }
+    }
+
     /// Returns the time up to which every group has got its frames.
     pub fn get_read_time(&self, now: Instant) -> Instant {
         match self.transport.get_read_progress() {

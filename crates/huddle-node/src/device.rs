@@ -108,6 +108,7 @@ impl Device {
             clock_offset_ms,
             counters,
             read_until_us,
+            is_in_background: Default::default(),
         });
         context.directory.recover_new_stores()?;
         let group_ids = context.directory.list_group_ids(GroupFile::Store)?;

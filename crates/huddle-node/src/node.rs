@@ -16,6 +16,7 @@ pub(crate) use tickets::build_no_ticket_error;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use huddle_engine::{Config, Engine, GroupSettings, Metrics, NewGroup, Phase};
 use huddle_store::Store;
@@ -115,14 +116,19 @@ impl Node {
             self.record_staff_rejoin(&invite.genesis)?;
         }
         self.replace_invite(&group, invite)?;
+        // A rejoin ends a sleep.
+        let rejoin_group = |admission| {
+            group.update(|engine, now| {
+                engine.rejoin(now, name, admission).map(|()| self.device.context.apply_background_mode(engine))
+            })
+        };
         if invite.secret.is_some() || group.read(|engine, _| Ok(engine.needs_rejoin()))? {
-            let admission = self.create_admission(invite)?;
-            group.update(|engine, now| engine.rejoin(now, name, admission))?;
+            rejoin_group(self.create_admission(invite)?)?;
         } else if group.read(|engine, _| Ok(engine.may_need_rejoin()))?
             // An account that is still open needs no ticket.
             && let Ok(admission) = self.create_admission(invite)
         {
-            group.update(|engine, now| engine.rejoin(now, name, admission))?;
+            rejoin_group(admission)?;
         }
         if let Some(seed) = vendor_seed {
             group.update(|engine, now| engine.save_vendor_seed(now, seed))?;
@@ -173,8 +179,10 @@ impl Node {
     }
 
     /// Gives every group notice of sleep, and waits until none counts on this voter, for a few seconds at most. The
-    /// node is then silent and the process may be suspended.
+    /// node is then silent and the process may be suspended. A group that is founded, joined or restarted before
+    /// [`Self::enter_foreground`] starts asleep.
     pub async fn enter_background(&self) {
+        self.device.context.is_in_background.store(true, Ordering::SeqCst);
         self.device.context.customer.set_background(&self.device.context, true);
         let groups = self.update_groups(Engine::sleep);
         for group in groups {
@@ -189,6 +197,7 @@ impl Node {
 
     /// Wakes every group, which then catches up and returns to the roster.
     pub fn enter_foreground(&self) {
+        self.device.context.is_in_background.store(false, Ordering::SeqCst);
         self.device.context.customer.set_background(&self.device.context, false);
         self.update_groups(Engine::wake);
     }

@@ -1,7 +1,6 @@
 //! Resumable streams of final entries.
 
 use huddle_engine::{EntryPage, EntryView, ErrorClass, PageQuery};
-use tokio::sync::watch;
 
 use crate::error::Result;
 use crate::group::Group;
@@ -27,17 +26,14 @@ pub struct Subscription {
     group: Group,
     feed: Feed,
     cursor: u64,
+    /// See [`Group::fetch_entries_before_visit`].
+    fetched_end: u64,
     buffered_entries: std::vec::IntoIter<EntryView>,
-    changes: watch::Receiver<()>,
 }
 
 impl Subscription {
     pub(crate) fn new(group: Group, feed: Feed, cursor: u64) -> Self {
-        let changes = match feed {
-            Feed::History => group.watch_own_changes(),
-            Feed::Log => group.watch_changes(),
-        };
-        Self { group, feed, cursor, buffered_entries: Default::default(), changes }
+        Self { group, feed, cursor, fetched_end: 0, buffered_entries: Default::default() }
     }
 
     /// Waits for the next entry. Cancelling the future loses no entry.
@@ -46,25 +42,34 @@ impl Subscription {
             if let Some(entry) = self.buffered_entries.next() {
                 return Ok(entry);
             }
-            self.changes.mark_unchanged();
+            let (all_changes, own_changes) = (self.group.watch_changes(), self.group.watch_own_changes());
             if let Some(group) = self.group.find_joined_stall() {
-                *self = Self::new(group, self.feed, self.cursor);
+                self.group = group;
+                continue;
             }
+            // A purchase without an account may wait for the store to get other members' entries.
+            let mut changes = if self.feed == Feed::Log || self.group.has_visit() { all_changes } else { own_changes };
             match self.read_page() {
                 Ok(page) if !page.entries.is_empty() => {
                     self.cursor = page.next_cursor;
                     self.buffered_entries = page.entries.into_iter();
                 }
                 Err(error) if error.get_class() != ErrorClass::Retryable => return Err(error),
-                _ => self.changes.changed().await.expect("the group owns the sender"),
+                _ => changes.changed().await.expect("the group owns the sender"),
             }
         }
     }
 
-    fn read_page(&self) -> Result<EntryPage> {
+    fn read_page(&mut self) -> Result<EntryPage> {
         let query = PageQuery { cursor: self.cursor, limit: PAGE_LIMIT, is_descending: false };
         match self.feed {
-            Feed::History => self.group.read_history(query),
+            Feed::History => {
+                let page = self.group.read_history(query)?;
+                if page.entries.is_empty() {
+                    self.fetched_end = self.group.fetch_entries_before_visit(self.fetched_end.max(self.cursor))?;
+                }
+                Ok(page)
+            }
             Feed::Log => self.group.read(|engine, _| engine.read_log(query)),
         }
     }

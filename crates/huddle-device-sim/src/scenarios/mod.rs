@@ -1,5 +1,6 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
+mod background;
 mod crashes;
 mod forks;
 mod idle_customers;
@@ -14,6 +15,7 @@ mod second_failovers;
 mod shop;
 mod stalls;
 mod statuses;
+mod streams;
 
 use std::time::Duration;
 

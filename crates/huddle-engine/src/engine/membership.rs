@@ -74,11 +74,11 @@ impl Engine {
     }
 
     /// Gives notice of sleep. The phase becomes [`Phase::Asleep`] once the group no longer counts on this voter, or
-    /// after a timeout of 5 s.
+    /// after a timeout of 5 s. A halted engine fails, and sleeps if it recovers before [`Self::wake`].
     pub fn sleep(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
-        self.check_not_halted()?;
         self.membership.request_sleep(self.now);
+        self.check_not_halted()?;
         self.submissions.mark_stale();
         self.advance();
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use huddle_ledger::DrawIndex;
+use huddle_ledger::{DrawIndex, SalesIndex};
 use huddle_types::{
     AccountId, Amount, DoubleDrawProof, EntryOrigin, Fingerprint, Genesis, GroupId, GroupKey, Instant, Position,
     PublicKey, TicketRevocation, VendorIdentity, Voter,
@@ -125,6 +125,12 @@ impl Engine {
         names.into_iter().map(|(key, name)| PendingJoin { key, name: name.to_string() }).collect()
     }
 
+    /// Returns whether this node has left, and is fetching the entries since. A
+    /// [`StatusChanged`](crate::Notification::StatusChanged) follows the end of that.
+    pub fn is_refreshing(&self) -> bool {
+        self.membership.is_refreshing()
+    }
+
     /// Returns this account's final and spendable balance.
     pub fn get_balance(&self) -> Balance {
         let is_refreshing =
@@ -156,6 +162,16 @@ impl Engine {
     /// Like [`Self::read_log`], for the final entries that involve this account. It never skips one.
     pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
         self.reader().read_history(query)
+    }
+
+    /// Returns the end of the positions from `cursor` on for which this node has every entry that involves this account.
+    pub fn find_complete_history_end(&self, cursor: Position) -> Result<Position> {
+        self.reader().find_complete_history_end(cursor)
+    }
+
+    /// Returns the stall's index of sales without an account, which covers the whole reported log, unless it is yet to be fetched.
+    pub fn get_sales_index(&self) -> Option<&SalesIndex> {
+        self.ledger.get_missing_sales_head().is_none().then(|| self.ledger.sales())
     }
 
     /// Returns the first position at which an entry that involves this account may not be fetched yet.

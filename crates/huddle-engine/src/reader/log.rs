@@ -37,6 +37,10 @@ impl GroupReader<'_> {
         self.build_page(query, self.node.store.read_own_records(positions, get_direction(query), query.limit)?)
     }
 
+    pub fn find_complete_history_end(&self, cursor: Position) -> Result<Position> {
+        Ok(self.select_positions(PageQuery { cursor, limit: 1, is_descending: false }, self.history_gaps)?.end)
+    }
+
     pub fn find_history_gap(&self) -> Option<Position> {
         self.history_gaps.first().map(|gap| gap.start).filter(|&start| start < self.node.status.reported_length)
     }

@@ -9,7 +9,7 @@ use huddle_engine::{
     TicketStore, WaitReason, format_order_number,
 };
 use huddle_types::{
-    Amount, Genesis, GroupId, Hash, PaymentSource, Position, Rejection, SaleReceipt, SaleResult, SecretKey,
+    Amount, Genesis, GroupId, Hash, PaymentSource, Position, Rejection, SaleId, SaleReceipt, SaleResult, SecretKey,
 };
 
 use super::funds::Funds;
@@ -295,6 +295,21 @@ impl VisitReader<'_> {
         } else {
             self.read_history(query, false)
         }
+    }
+
+    /// Lists each unanswered purchase with the id of its request and the lowest position that it can get.
+    pub fn list_unanswered_requests(&self) -> Vec<(SubmissionId, SaleId, Position)> {
+        let describe_request = |record: &PurchaseRecord| {
+            let Progress::Signed { request, min_position } = &record.progress else { return None };
+            Some((record.id.clone(), request.terms.compute_sale_id(&self.group_id), *min_position))
+        };
+        self.purchases.iter_open().filter_map(describe_request).collect()
+    }
+
+    /// Returns the entry of the purchase `id` with the `result` that the device's own ledger has for its request.
+    pub fn build_ledger_entry(&self, id: &SubmissionId, result: SaleResult) -> Option<EntryView> {
+        let record = PurchaseRecord { foreign_result: Some(result), ..self.purchases.by_id.get(id)?.clone() };
+        Some(self.build_entry(record.get_outcome()?.0, &record))
     }
 
     fn build_entry(&self, position: Position, record: &PurchaseRecord) -> EntryView {

@@ -161,7 +161,7 @@ impl Group {
         self.dispatch_query(|visit| Ok(visit.list_submissions(is_failed)), Engine::list_failed_submissions)
     }
 
-    /// Returns the proof file of the final entry at `position`.
+    /// Returns the proof file of the final entry at `position`. For one beyond this node's log, it waits up to 3 s for a barrier.
     pub fn export_receipt(&self, position: u64) -> Result<String> {
         self.block_on(self.export_receipt_async(position))
     }

@@ -8,7 +8,8 @@ use crate::error::Result;
 
 impl Group {
     /// Signs a single-use invite, and adds the addresses at which the transport reaches the group. In a vendor's
-    /// stall it admits staff, and holds the vendor's secret key.
+    /// stall it admits staff, and holds the vendor's secret key. Before it refuses a member that is no host, it waits up to 3 s
+    /// for a barrier.
     pub fn create_invite(&self) -> Result<Invite> {
         let mut invite = self.update_with_barrier(Engine::create_invite)?;
         if let Some(secret) = &mut invite.secret {

@@ -1,6 +1,11 @@
 //! The device's own entries in a group. At a stall they may be in both its store and its visit.
+//!
+//! Invariant: the cursor of an ascending [`Group::read_history`] passes a position only if the page has its entry, or neither the
+//! store nor the visit can still get one there.
 
-use huddle_engine::{Engine, EntryPage, Error as EngineError, PageQuery};
+use std::sync::atomic::Ordering;
+
+use huddle_engine::{Engine, EntryPage, Error as EngineError, PageQuery, Phase};
 use huddle_types::Position;
 
 use super::Group;
@@ -24,6 +29,20 @@ fn merge_pages(query: PageQuery, stored: EntryPage, mut visited: EntryPage) -> E
     EntryPage { entries, next_cursor, is_current }
 }
 
+/// Cuts the ascending `page` of a read from `cursor` at the first position from `complete_end` on for which it has no entry.
+fn truncate_page(page: &mut EntryPage, cursor: Position, complete_end: Position) {
+    let mut end = complete_end.max(cursor);
+    let entry_count = page.entries.len();
+    page.entries.retain(|entry| {
+        end += u64::from(entry.position == end);
+        entry.position < end
+    });
+    if page.entries.len() < entry_count {
+        page.next_cursor = page.entries.last().map_or(cursor, |last| last.position + 1);
+        page.is_current = false;
+    }
+}
+
 impl Group {
     /// Returns the stored group of this visited stall, if the device has joined it since.
     pub(crate) fn find_joined_stall(&self) -> Option<Self> {
@@ -45,12 +64,73 @@ impl Group {
     }
 
     /// Reads a page of the final entries that involve this account. They include the device's purchases as a customer without
-    /// an account, each with the sum of its refunds. An ascending read stops where an unanswered purchase may get its position.
+    /// an account, each with the sum of its refunds. An ascending read never skips one: it stops where an unanswered purchase
+    /// may get its position, and where a store that sleeps or has left may lack an entry. [`Self::wake`] fetches both.
     pub fn read_history(&self, query: PageQuery) -> Result<EntryPage> {
-        self.read_own_entries(query, |visit| visit.read_history(query, true), |engine| engine.read_history(query))
+        if query.is_descending || self.has_only_visit() {
+            let visit_query = |visit: &VisitReader| visit.read_history(query, true);
+            return self.read_own_entries(query, visit_query, |engine| engine.read_history(query));
+        }
+        // The store is read first, because a purchase that is signed later gets a position beyond `store_end`.
+        let (stored, store_end, is_store_final) = self.read(|engine, _| {
+            let is_store_final = engine.get_phase() == Phase::Expelled || engine.is_cancelled_join();
+            Ok((engine.read_history(query)?, engine.find_complete_history_end(query.cursor)?, is_store_final))
+        })?;
+        if !self.has_visit() {
+            return Ok(stored);
+        }
+        let (visited, visit_end) = self.read_visit_with_ledger(query, store_end)?;
+        let mut page = merge_pages(query, stored, visited);
+        truncate_page(&mut page, query.cursor, if is_store_final { visit_end } else { visit_end.min(store_end) });
+        Ok(page)
     }
 
-    /// Like [`Self::read_history`], but continues beyond an unanswered purchase, so a later read may have more before its cursor.
+    /// Reads the visit's ascending page for `query`, and adds the unanswered purchases that the store has below `store_end`. Their
+    /// answers may never come. Also returns the lowest position that another unanswered purchase can get.
+    fn read_visit_with_ledger(&self, query: PageQuery, store_end: Position) -> Result<(EntryPage, Position)> {
+        let (mut requests, mut visit_end) = (Vec::new(), Position::MAX);
+        let mut page = self.read_visit_entries(|visit| {
+            requests = visit.list_unanswered_requests();
+            visit.read_history(query, false)
+        })?;
+        for (id, sale_id, min_position) in requests {
+            let Some(result) =
+                self.read(|engine, _| Ok(engine.get_sales_index().map(|index| index.find_request(&sale_id))))?
+            else {
+                visit_end = visit_end.min(min_position);
+                continue;
+            };
+            let entry = self.read_visit(|visit| Ok(result.and_then(|result| visit.build_ledger_entry(&id, result))))?;
+            match entry.filter(|entry| entry.position < store_end) {
+                Some(entry) => page.entries.extend((entry.position >= query.cursor).then_some(entry)),
+                None => visit_end = visit_end.min(min_position.max(store_end)),
+            }
+        }
+        Ok((page, visit_end))
+    }
+
+    /// Has the store of a former member fetch the entries that precede its latest purchase without an account, unless that
+    /// purchase is below `fetched_end`. Returns the `fetched_end` of the next call, so that a stall out of range is asked once.
+    pub(crate) fn fetch_entries_before_visit(&self, fetched_end: Position) -> Result<Position> {
+        if self.is_visit() || !self.has_visit() {
+            return Ok(fetched_end);
+        }
+        let visit_end = self.read_visit(|visit| Ok(visit.get_history_end()))?;
+        let is_fetch_due = |engine: &Engine| {
+            visit_end > engine.get_log_head().length
+                && engine.get_phase() == Phase::Left
+                && !engine.is_refreshing()
+                && !self.0.context.is_in_background.load(Ordering::SeqCst)
+        };
+        if visit_end <= fetched_end {
+            return Ok(fetched_end);
+        }
+        self.update(
+            |engine, now| if is_fetch_due(engine) { engine.wake(now).map(|()| visit_end) } else { Ok(fetched_end) },
+        )
+    }
+
+    /// Like [`Self::read_history`], but continues where that stops, so a later read may have more before its cursor.
     /// Fails with `log_unavailable` if another device of the key may have made a purchase without an account.
     pub fn read_known_history(&self, query: PageQuery) -> Result<EntryPage> {
         self.read_own_entries(query, |visit| visit.read_whole_history(query), |engine| engine.read_history(query))
