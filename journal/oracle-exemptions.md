@@ -55,7 +55,7 @@ The record was first as strict as the table of weights, and was widened only whe
 | 510006007 | A deleted store passes no weight on when its device is retired. |
 | 510015621 | A store that is lost during a renewal may have vouched already. The simulation cannot see the signature, so it takes a notice during another loss as that. |
 | 510027843 | A second device's `Resume` that is ordered after it has stopped. Only `store_replaced` on a key that has had such a fault shows that. |
-| 510070100 | A stall of three voters is about to shrink to one, which may be the one that lost its store. |
+| 510070100 | A stall of three voters is about to shrink to the one with the lowest account id, which had lost its store. The first correction exempted the loss of any voter's. |
 | 510051164 | A failover stall that a second device opened before it stopped |
 
 The first check of late marks took the deadline from the first call, which the device may refuse, and allowed only half of the 4 s by which two simulated clocks differ. When seed 510042322 then failed, the

@@ -8,3 +8,4 @@
 - **Fix.** Those of the three bugs. [The read horizon](../read-horizon.md) has the measurements on one channel.
 - **Test.** `latency_recovers_within_20_s_of_a_cpu_shortage` in `lateness.rs`.
 - **What remains.** At full size the p99 is 4.5 s, and 80 payments did not become final in groups with a quorum. [The run](../where-the-time-goes.md#why-the-last-were-last) has the leads. No test shows that.
+  A simulated run of `crowded_channel` takes 180 s of CPU time. Three groups of 30 at 1 Mbit/s had a p99 of at most 3.2 s, and left nothing pending.

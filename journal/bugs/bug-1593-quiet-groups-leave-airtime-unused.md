@@ -7,3 +7,4 @@
 - **Tests.** `quiet_groups_stay_fast_on_a_channel_without_collisions`, which was an expected failure, and `a_group_gets_what_large_groups_leave_on_a_channel_without_collisions`.
 - **Margin.** That test's run had a p99 of 2.6 s when the fix landed, and 4.0 s on an earlier commit with the same fix. The figure is the slowest of about 90 payments, and the slow one was not traced.
   The formation took 116 s, against a limit of 170 s.
+- **No expected failure.** One run of `campsite` takes 150 s of CPU time, and the tested seeds keep the limit. Five groups at 250 kbit/s are cheap, but have a median of 3.4 s, which is another symptom.

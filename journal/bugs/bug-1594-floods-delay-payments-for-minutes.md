@@ -14,3 +14,5 @@
 | `mass_return`, backlog | 21 | 21 | 30 | 29 |
 
 So the rest of 06c13f57 or a later commit lengthened `mass_return`'s backlog, and perhaps `dishonest`'s tail. Neither is traced.
+
+`flood_by_a_third_of_the_voters_delays_payments_by_under_10_s` has the scenario's limit, and is expected to fail. Its first seed had a p99 of 17.6 s.

@@ -13,4 +13,4 @@
 - **Partial fix.** [Budgets for requests and changes to the client](../cheats-and-catch-up.md), with bugs [3040](bug-3040-symbols-counted-but-not-added-up.md) and [3041](bug-3041-requests-wait-behind-own-messages.md).
   Eight of ten seeds now converge within 40 s. Seeds 77003050 and 77003052 do not, although they did one commit earlier, where 77003053 failed instead. In the first, the member received about 1.5 signed symbols per second, so each checkpoint was too old before it was complete.
   A strict stream has no guaranteed airtime, which is the next suspect.
-- **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation or a pending transfer.
+- **Expected to fail:** `sleepers_catch_up_beside_one_unmarked_flooder`. It fails for real on a violation, a pending transfer, or if anybody but one to three sleepers has not converged. Three of its ten seeds show the bug.

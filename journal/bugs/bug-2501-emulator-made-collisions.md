@@ -32,3 +32,5 @@ So **this part of the artifact remains.** It errs against the product. The run d
 and a lag of 20 ms would triple a busy station's bundles. Until then, give the even shard indices to the machines with the least stolen time.
 
 Nodes still get only the headers of other groups' frames. No scenario key changes that.
+
+`frames_that_are_delayed_before_the_kernel_receives_them_do_not_collide` is expected to fail.

@@ -9,4 +9,4 @@
 - **Tests.** `decoded_event_of_an_unknown_epoch_does_not_reset_the_decoder`, `anchors_make_the_turns_of_a_voter_three_epochs_behind_readable`.
 - **Cost.** Up to two more lists of voter ids in the anchors. [The gain](../returns-on-a-fast-channel.md#each-change) is about 2 s off the slowest arrival for each of the two changes.
 
-**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone). Both tests are expected to fail.

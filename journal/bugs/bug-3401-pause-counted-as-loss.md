@@ -5,6 +5,6 @@
 - **Cause.** A gap of under eight periods counts as a fade. Only an overflow of the socket exempted it, which a radio that was off does not cause. The estimate then stayed high while the member could not read the turns.
 - **Fix.** A sync that starts because of an absence marks that time as an overflow does.
 - **Effect.** Reports of an excessive loss or deficit fell from 44 to at most 10 per run, together with the fix of bug 3400. Arrivals did not change measurably.
-- **Test.** `gap_across_an_overflow_is_no_loss` covers the meter. No test covers the engine's call.
+- **Test.** `short_suspension_of_a_device_does_not_count_as_loss`: after a suspension of 1.2 s, a group of 8 sends 2.3 times as much repair data.
 
-**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone). The test is expected to fail.

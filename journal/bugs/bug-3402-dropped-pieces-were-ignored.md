@@ -6,4 +6,4 @@
 - **Fix.** The client forgets the tags of the pieces that it drops.
 - **Test.** `state_that_arrived_before_an_earlier_checkpoint_is_received_again`. The scenarios show no gain beyond their noise.
 
-**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone). The test is expected to fail.

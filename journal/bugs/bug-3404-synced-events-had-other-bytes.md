@@ -9,4 +9,4 @@
 - **Effect.** Rebuilds on seeds 8830001 to 8830003: 1,015, 139 and 12 before; 5, 21 and 7 after. Nine runs of earlier builds had 19 to 493.
 - **Open.** The first segments after a checkpoint are still encoded in its epoch, which is wrong for the events of a voter that lags. That costs time only.
 
-**Open: the fix above is not in the code.** It is part of `5c05f4ee`, with its tests, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone).
+**Open: the fix above is not in the code.** It is part of `5c05f4ee`, which [was undone](../returns-on-a-fast-channel.md#why-it-was-undone). The test is expected to fail.

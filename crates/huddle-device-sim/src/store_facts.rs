@@ -10,7 +10,7 @@ use crate::world::{DeviceId, GroupIndex, UserId, World};
 /// The weights in a renewal (`docs/protocol/recovery.md`) of the device that held a voter id, and of its retired store.
 const HOLDER_WEIGHT: usize = 2;
 const RETIRED_WEIGHT: usize = 1;
-/// A stall's roster with fewer voters is about to shrink to one of them.
+/// A stall's roster with fewer voters is about to shrink to the one with the lowest account id.
 const MIN_STALL_VOTER_COUNT: usize = 4;
 
 /// The device that can vouch for a user's voter id.
@@ -134,7 +134,12 @@ pub fn list_pending_rosters(world: &World, group: GroupIndex) -> Vec<Vec<PublicK
     let (voters, is_stall) = (&world.groups[group].roster.1, world.groups[group].vendor.is_some());
     let mut rosters = Vec::from_iter(requests.into_iter().scan(voters.clone(), apply_request));
     if is_stall && voters.len() < MIN_STALL_VOTER_COUNT {
-        rosters.extend(voters.iter().map(|&till| vec![till]));
+        // Only the founder, whose id is the lowest, can lack an entry.
+        let find_account_id = |key: &&PublicKey| {
+            let mut accounts = world.history.iter_entries(group).filter_map(|entry| entry.account.as_ref());
+            accounts.find(|account| account.key == Some(**key)).map(|account| account.id)
+        };
+        rosters.extend(voters.iter().min_by_key(find_account_id).map(|&till| vec![till]));
     }
     rosters
 }

@@ -48,12 +48,13 @@ struct GapSample {
     first_gap: Option<u64>,
 }
 
-/// The samples of seeds 1, 2 and 4.
-static PEAK_LOAD_SAMPLES: [LazyLock<[GapSample; 2]>; 3] = [
-    LazyLock::new(|| sample_gaps_at_peak_load(1)),
-    LazyLock::new(|| sample_gaps_at_peak_load(2)),
-    LazyLock::new(|| sample_gaps_at_peak_load(4)),
-];
+/// The samples of seeds 1 to 8.
+static PEAK_LOAD_SAMPLES: LazyLock<[[GapSample; 2]; 8]> = LazyLock::new(|| {
+    std::thread::scope(|scope| {
+        let threads = std::array::from_fn(|index| scope.spawn(move || sample_gaps_at_peak_load(index as u64 + 1)));
+        threads.map(|thread| thread.join().unwrap())
+    })
+});
 
 /// Returns samples after 90 s and 180 s of peak load, with a fifth of the members asleep.
 fn sample_gaps_at_peak_load(seed: u64) -> [GapSample; 2] {
@@ -74,33 +75,33 @@ fn sample_gaps_at_peak_load(seed: u64) -> [GapSample; 2] {
     })
 }
 
-fn assert_backfill_keeps_up(samples: &[GapSample; 2]) {
-    let missing_counts = samples.each_ref().map(|sample| sample.missing_count);
-    assert!(2 * missing_counts[1] <= 3 * missing_counts[0], "bug 120: the missing entries grow: {missing_counts:?}");
+fn has_backfill_kept_up([earlier, later]: &[GapSample; 2]) -> bool {
+    2 * later.missing_count <= 3 * earlier.missing_count
 }
 
+/// The gaps grow on about half of the seeds. On each, the 30 members must still lack at most a tenth of the log on average.
 #[test]
 fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
-    assert_backfill_keeps_up(&PEAK_LOAD_SAMPLES[1]);
-}
-
-/// The gaps grow on about half of the seeds. The 30 members must still lack at most a tenth of the log on average.
-#[test]
-#[should_panic(expected = "bug 120: the missing entries grow")]
-fn backfill_keeps_up_at_peak_load_on_every_seed() {
-    let runs = [&*PEAK_LOAD_SAMPLES[2], &*PEAK_LOAD_SAMPLES[0]];
+    let runs = &*PEAK_LOAD_SAMPLES;
     for [_, later] in runs {
         assert!(later.missing_count / 30 <= later.log_length / 10, "missing_count exceeds its bound: {later:?}");
     }
-    runs.into_iter().for_each(assert_backfill_keeps_up);
+    assert!(runs.iter().filter(|samples| has_backfill_kept_up(samples)).count() >= 2, "the gaps grow: {runs:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 120: the missing entries grow")]
+fn backfill_keeps_up_at_peak_load_on_every_seed() {
+    for samples in &*PEAK_LOAD_SAMPLES {
+        assert!(has_backfill_kept_up(samples), "bug 120: the missing entries grow: {samples:?}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "bug 120")]
 fn every_gap_closes_within_90_s_at_peak_load() {
     // Only some seeds show it, and each change of the protocol redraws them.
-    let samples = PEAK_LOAD_SAMPLES.iter().map(|samples| **samples);
-    for [earlier, later] in samples.chain((5..12).map(sample_gaps_at_peak_load)) {
+    for [earlier, later] in PEAK_LOAD_SAMPLES.into_iter().chain((9..12).map(sample_gaps_at_peak_load)) {
         let is_closed = later.first_gap.is_none_or(|position| position >= earlier.log_length);
         assert!(is_closed, "bug 120: a gap of {earlier:?} remains in {later:?}");
     }

@@ -135,3 +135,39 @@ fn latency_recovers_within_20_s_of_a_cpu_shortage() {
     assert_eq!((report.findings.false_suspension_count, report.engine.counters["catch_up_restored_count"]), (0, 0));
     assert!(report.engine.counters["gossip_retransmitted_events"] < 600, "{report}");
 }
+
+/// One voter's device is suspended for 1.2 s on a channel that loses no frame.
+#[test]
+#[should_panic(expected = "bug 3401")]
+fn short_suspension_of_a_device_does_not_count_as_loss() {
+    const MEMBER_COUNT: u32 = 8;
+    let measure_repair_bytes = |is_suspended: bool, seed: u64| {
+        let text = format!(
+            "name = 'test'\nseed = {seed}\nduration_s = 1000\ngroup.members = {MEMBER_COUNT}\nload.transfers_per_s = 20\nradio.loss = 0"
+        );
+        let mut group = TestGroup(create_driver(&Scenario::parse(&text, &[]).unwrap()).unwrap());
+        group.0.form_groups().unwrap();
+        group.run_for(20.0);
+        if is_suspended {
+            group.drop_frames_to_late_node();
+        }
+        group.run_for(1.2);
+        group.0.backend.set_delivery_filter(None);
+        if is_suspended {
+            group.0.backend.call_engine(NodeId(LATE_NODE), |engine, now| engine.handle_suspend(now)).unwrap();
+        }
+        let sum_counters = |group: &TestGroup| {
+            ["gossip_sent_repair_bytes", "gossip_sent_events"]
+                .map(|name| (0..MEMBER_COUNT).map(|node| group.get_counter(node, name)).sum::<u64>())
+        };
+        group.run_for(2.0);
+        let [earlier_bytes, earlier_count] = sum_counters(&group);
+        group.run_for(3.0);
+        let [repair_bytes, event_count] = sum_counters(&group);
+        group.assert_convergence();
+        (repair_bytes - earlier_bytes) / (event_count - earlier_count)
+    };
+    let [usual_bytes, repair_bytes]: [u64; 2] =
+        [false, true].map(|is_suspended| (1..=8).map(|seed| measure_repair_bytes(is_suspended, seed)).sum());
+    assert!(2 * repair_bytes < 3 * usual_bytes, "bug 3401: the repair bytes rise from {usual_bytes} to {repair_bytes}");
+}

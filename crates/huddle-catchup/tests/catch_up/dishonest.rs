@@ -1,4 +1,5 @@
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use huddle_catchup::wire::{Answer, Dictionary, Digest, Piece, Query, Request, Responders, Slot, Subject, SyncState};
@@ -326,4 +327,30 @@ fn an_awaited_log_is_urgent_only_among_forgers() {
         network.wait_for_backfill(RETURNER, 120);
         assert_eq!(count_urgent_bytes(&network) > previous_bytes, is_restoring_log && has_forger);
     }
+}
+
+/// The scripted server stands for an honest one that also serves a member that returned earlier.
+#[test]
+#[should_panic(expected = "bug 3402")]
+fn state_that_arrived_before_an_earlier_checkpoint_is_received_again() {
+    let mut network = create_absence(7, 1);
+    network.run_for(1.0);
+    let earlier_pieces = list_checkpoint_pieces(network.get_store(0));
+    pay_accounts(&mut network.groups[0], 0, [1]);
+    let later_height = network.groups[0].certify_checkpoint().checkpoint.height;
+    network.run_for(1.0);
+    let later_pieces = list_checkpoint_pieces(network.get_store(0));
+    let answer = Rc::new(RefCell::new([&later_pieces[..1], &earlier_pieces].concat()));
+    let forged_answer = answer.clone();
+    network.nodes[0].forger = Some(Box::new(move |_, _| forged_answer.borrow().clone()));
+    network.nodes[1..].iter_mut().for_each(|node| node.is_online = false);
+    network.nodes[RETURNER].follows_after_restore = false;
+    network.start_catch_up(&[RETURNER]);
+    network.run_until(5, |network| !network.nodes[RETURNER].results.is_empty());
+    assert!(network.nodes[RETURNER].replica.ledger.height() < later_height);
+
+    answer.replace(later_pieces);
+    network.run_until(30, |network| network.nodes[RETURNER].replica.ledger.height() == later_height);
+    let strict_request_count = network.nodes[RETURNER].catch_up.get_statistics().strict_request_count;
+    assert_eq!(strict_request_count, 0, "bug 3402: the later state arrived only after an attempt had failed");
 }

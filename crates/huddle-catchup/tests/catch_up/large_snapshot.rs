@@ -4,6 +4,7 @@ use huddle_catchup::Message;
 use huddle_catchup::wire::Subject;
 use huddle_ledger::testing::{TestGroup, issue_ticket};
 use huddle_link::blob::{BlobTag, MAX_BLOB_BYTES};
+use huddle_radio::RadioConfig;
 use huddle_store::testing::{create_group, pay_accounts};
 use huddle_types::{AccountId, Item};
 
@@ -14,7 +15,10 @@ const NEWCOMER: AccountId = AccountId(1000);
 
 /// Returns a group in which the accounts hold 200 signed ranges of each of `ticket_count` tickets, which take 14 kB.
 fn create_full_group(ticket_count: u64) -> TestGroup {
-    let mut group = create_group(VOTER_COUNT);
+    add_signed_ranges(create_group(VOTER_COUNT), ticket_count)
+}
+
+fn add_signed_ranges(mut group: TestGroup, ticket_count: u64) -> TestGroup {
     let mut account = AccountId(0);
     for index in 0..ticket_count {
         let ticket = issue_ticket(index, 1000);
@@ -117,4 +121,36 @@ fn member_that_announces_no_base_gets_the_whole_snapshot() {
     });
     network.start_catch_up(&[newcomer]);
     network.run_until(15, |network| network.nodes[newcomer].is_following);
+}
+
+/// The only voter ignores the marker, as release 0.5.0 does, so it offers a snapshot that it cannot send.
+#[test]
+#[should_panic(expected = "bug 3260")]
+fn follower_serves_a_large_snapshot_that_the_only_voter_cannot_send() {
+    const TIMEOUT_S: u32 = 60;
+    // A follower that misses the voter's offer makes its own, and the newcomer can then name it.
+    let config = RadioConfig { loss: 0.0, ..RadioConfig::default() };
+    let mut network = Network::with_radio(add_signed_ranges(create_group(1), 80), config, 0);
+    assert!(get_snapshot_bytes(&network) > MAX_BLOB_BYTES as u64, "{} bytes", get_snapshot_bytes(&network));
+    network.add_follower(AccountId(1));
+    network.nodes[0].alter_message = Box::new(|message| {
+        if let Message::Request(request) = message
+            && let Some(Subject::Sync(state)) = &mut request.subject
+        {
+            state.chunk_tags.retain(|tag| *tag != BlobTag::compute(b"huddle/base"));
+        }
+    });
+    let [has_joined_without_voter, has_joined] = [false, true].map(|is_voter_online| {
+        network.nodes[0].is_online = is_voter_online;
+        let newcomer = network.add_newcomer(AccountId(NEWCOMER.0 + u32::from(is_voter_online)));
+        network.start_catch_up(&[newcomer]);
+        let has_joined = (0..TIMEOUT_S).any(|_| {
+            network.run_for(1.0);
+            network.nodes[newcomer].is_following
+        });
+        network.disconnect_node(newcomer);
+        has_joined
+    });
+    assert!(has_joined_without_voter, "the follower alone has sent no snapshot in {TIMEOUT_S} s");
+    assert!(has_joined, "bug 3260: the newcomer has no checkpoint after {TIMEOUT_S} s");
 }

@@ -180,7 +180,11 @@ impl Node {
 impl Network {
     /// Starts one server for each voter of `group`, on a 1 Mbit/s broadcast channel with 20% loss.
     pub fn new(group: TestGroup, seed: u64) -> Self {
-        let radio = Radio::new(RadioConfig::default(), seed).unwrap();
+        Self::with_radio(group, RadioConfig::default(), seed)
+    }
+
+    pub fn with_radio(group: TestGroup, config: RadioConfig, seed: u64) -> Self {
+        let radio = Radio::new(config, seed).unwrap();
         let mut network =
             Self { groups: Vec::new(), nodes: Vec::new(), now: Instant(0), is_stalled: false, radio, seed };
         network.add_group(group);
@@ -197,6 +201,11 @@ impl Network {
     /// Adds an offline node whose invite pins the present roster.
     pub fn add_newcomer(&mut self, account: AccountId) -> usize {
         self.add_node(0, account, false)
+    }
+
+    /// Starts a server that follows the group without a vote.
+    pub fn add_follower(&mut self, account: AccountId) -> usize {
+        self.add_node(0, account, true)
     }
 
     fn add_node(&mut self, group_index: usize, account: AccountId, is_member: bool) -> usize {

@@ -109,8 +109,13 @@ pub fn reuse_device(world: &mut World) -> Option<()> {
         world.history.forget_intents(user);
         if world.users[user].device != device {
             world.stop_device(device);
-            // It may have opened a failover stall, of which it held the only vote.
-            update_store_facts(world, |facts| facts.record_loss(user));
+            // It may have opened a failover stall, of which it held the only vote. A group that only the other device holds loses nothing.
+            let present_device = world.users[user].device;
+            for group in &mut world.groups {
+                if group.member_devices.contains(&device) || !group.member_devices.contains(&present_device) {
+                    group.store_facts.record_loss(user);
+                }
+            }
         }
     });
     Some(())

@@ -7,7 +7,7 @@ use huddle_radio::{Partition, RadioConfig, RadioFault};
 use huddle_types::{BeaconSchedule, ChannelEstimate, PeerId};
 
 use crate::network::Network;
-use crate::{SECOND, assert_convergence, attribute_unordered_events, start_network};
+use crate::{SECOND, assert_convergence, attribute_unordered_events, list_unordered_events, start_network};
 
 pub fn compute_repair_bytes_per_event(network: &mut Network, duration_s: u32) -> u64 {
     let get_counts = |network: &Network| {
@@ -71,10 +71,25 @@ fn members_of_a_full_group_keep_up_when_their_loss_triples() {
     }
 }
 
-/// Bounds bug 1591.
+/// Bounds bug 1591. A fifth of the seeds may miss the limit of the previous test, which is twice the measured share.
 #[test]
 fn members_whose_loss_triples_recover_without_a_sync() {
-    assert_convergence(&mut start_network_with_tripled_loss(1), 5 * SECOND);
+    let is_late = |&seed: &u64| {
+        let mut network = start_network_with_tripled_loss(seed);
+        let expected = Vec::from_iter(network.created_at.keys().copied());
+        network.run_for(4 * SECOND);
+        let is_late = !list_unordered_events(&network, &expected, |_| true).is_empty();
+        if is_late {
+            assert_convergence(&mut network, 15 * SECOND);
+        }
+        is_late
+    };
+    let late_seeds = std::thread::scope(|scope| {
+        let threads =
+            [1, 11, 21, 31].map(|first| scope.spawn(move || Vec::from_iter((first..first + 10).filter(is_late))));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    });
+    assert!(late_seeds.len() <= 8, "members lag for over 9 s on the seeds {late_seeds:?}");
 }
 
 #[test]

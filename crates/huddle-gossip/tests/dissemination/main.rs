@@ -5,6 +5,7 @@ mod congestion;
 mod dishonest;
 mod network;
 mod relays;
+mod returns;
 mod unicast;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -28,13 +29,18 @@ fn assert_convergence_among(network: &mut Network, duration: Duration, is_includ
     let expected: Vec<EventId> = network.created_at.keys().filter(is_creating).copied().collect();
     assert!(!expected.is_empty());
     network.run_for(duration);
+    let unordered = list_unordered_events(network, &expected, is_included);
+    assert!(unordered.is_empty(), "some member has not ordered {unordered:?}");
+}
+
+/// Asserts that the included members have ordered a common prefix, and returns those of `expected` that it lacks.
+fn list_unordered_events(network: &Network, expected: &[EventId], is_included: fn(&Member) -> bool) -> Vec<EventId> {
     let orders: Vec<Vec<_>> = (network.members.iter().filter(|member| is_included(member)))
         .map(|member| member.ordered.iter().map(|&(event, _)| event).collect())
         .collect();
     let shortest = orders.iter().min_by_key(|order| order.len()).unwrap();
     assert!(orders.iter().all(|order| order.starts_with(shortest)));
-    let unordered: Vec<_> = expected.iter().filter(|&&id| shortest.iter().all(|event| event.id != id)).collect();
-    assert!(unordered.is_empty(), "some member has not ordered {unordered:?}");
+    expected.iter().copied().filter(|&id| shortest.iter().all(|event| event.id != id)).collect()
 }
 
 /// Runs `test`, and prefixes its failure with `bug_name` only if the failure is that a member has not ordered an event.
