@@ -6,7 +6,7 @@ use huddle_types::Position;
 use serde::{Deserialize, Serialize};
 
 use super::{LogSlice, SliceQuery};
-use crate::{Result, Store};
+use crate::{Direction, Result, Store};
 
 /// Selects a *page*: a [`LogSlice`] of consecutive records, with the subtree roots up to `tree_length`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,10 +18,26 @@ pub struct LogPageQuery {
 }
 
 impl Store {
-    /// Answers a peer's `query`. Returns `None` if this store lacks the first record of the range or a Merkle node.
+    /// Answers a peer's `query`. Returns `None` if this store cannot prove the first record of the range.
     pub fn read_page(&self, query: &LogPageQuery) -> Result<Option<LogSlice>> {
-        let slice_query = SliceQuery { range: query.range.start..query.tree_length, filter: None };
-        self.read_slice_within(&slice_query, query.range.clone())
+        let LogPageQuery { range, tree_length } = query;
+        let slice_query = SliceQuery { range: range.start..*tree_length, filter: None };
+        if let Some(page) = self.read_slice_within(&slice_query, range.clone())? {
+            return Ok(Some(page));
+        }
+        // Of a subtree that a gap overlaps, this store may hold only the root. The page then ends before that subtree.
+        if range.end > *tree_length || *tree_length > self.get_log_length() {
+            return Ok(None);
+        }
+        let rows = self.scan_log(range.clone(), Direction::Ascending).take(slice_query.estimate_scan_length() as usize);
+        let mut end = range.start + rows.count() as u64;
+        while end > range.start {
+            if self.read_subtrees(end..*tree_length)?.is_some() {
+                return self.read_slice_within(&slice_query, range.start..end);
+            }
+            end &= end - 1;
+        }
+        Ok(None)
     }
 
     /// Verifies a peer's answer to `query`, and saves the records that lie in gaps. Returns false, and changes nothing,
