@@ -6,4 +6,4 @@
 - **Cause.** The check of the store applies the genesis roster, so this joiner orders events from the genesis record on. Only the replay of a journal marked all accounts for the report.
 - **Fix.** Applying a roster marks them.
 - **Test.** `joiner_that_is_moved_before_it_has_a_ledger_lists_the_till`, whose seed 5 fails without the fix.
-- **Not examined.** Such a joiner follows the genesis roster before it has checked the roster that its invite pins.
+- **Later.** Such a joiner also ignored the roster that its invite pins. Since [bug 3702](bug-3702-restored-joiner-ignores-its-pin.md) it waits for a checkpoint.

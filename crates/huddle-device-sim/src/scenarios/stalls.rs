@@ -199,7 +199,7 @@ fn staff_device_that_crashes_at_any_sync_of_its_join_opens_a_failover_stall() {
 /// Bug 1771.
 #[test]
 fn joiner_that_is_moved_before_it_has_a_ledger_lists_the_till() {
-    // If the answer with a checkpoint is lost, the joiner orders the till's events from the genesis record on.
+    // If the answer with a checkpoint is lost, the joiner receives the till's first events before it.
     for seed in 0..32 {
         let mut world =
             create_world_with_radio(Rng::seed_from_u64(seed), RadioConfig { loss: 0.2, ..RadioConfig::default() });
