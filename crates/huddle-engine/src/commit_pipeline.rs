@@ -22,7 +22,7 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const STALLED_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many withheld notifications the oldest are dropped. The history still has their entries.
 const MAX_WITHHELD_COUNT: usize = 8192;
-/// More events than the rollback counter holds.
+/// The rollback counter holds at most this many received events.
 const MAX_RECENT_EVENT_COUNT: usize = 48;
 
 /// The submissions with a change that is not durable yet, each with whether the running commit covers it.
@@ -64,6 +64,8 @@ pub(crate) struct CommitPipeline {
     unsynced_event: Option<Arc<Event>>,
     /// The last events that were received since the commit of the previous own event, oldest first.
     recent_events: VecDeque<Arc<Event>>,
+    /// How many events were received since the last commit started.
+    uncommitted_event_count: usize,
     /// Whether an own event that is not durable yet holds a purchase.
     has_unsynced_purchase: bool,
     /// New submissions, which clients do not see yet.
@@ -125,6 +127,12 @@ impl CommitPipeline {
             self.recent_events.pop_front();
         }
         self.recent_events.push_back(event.clone());
+        self.uncommitted_event_count += 1;
+    }
+
+    /// Returns how many of the newest received events a crash during the next commit can lose.
+    pub fn get_uncommitted_event_count(&self) -> usize {
+        self.uncommitted_event_count
     }
 
     /// Iterates over the events that a store without the unsynced event may lack too, newest first. They can be ordered already.
@@ -207,6 +215,7 @@ impl CommitPipeline {
             self.recent_events.clear();
         }
         self.unpolled = store.start_commit()?;
+        self.uncommitted_event_count = 0;
         self.started_at = Some(now);
         self.queued_ids.mark_covered();
         self.failed_ids.mark_covered();

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use huddle_engine::{Phase, Request};
 use huddle_node::PurchaseOptions;
+use rand::RngExt;
+use rand::distr::Alphanumeric;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::TIMEOUT;
@@ -13,8 +15,9 @@ use crate::actions::membership::join_group_as;
 use crate::disk;
 use crate::disk_fault::DiskFault;
 
-/// Crashes user 0 of two at its sync number `countdown` during a payment, and then wipes user 1. Returns whether both vote again.
-fn recover_from_crash_and_wipe(seed: u64, countdown: u32) -> bool {
+/// Crashes user 0 of two at its sync number `countdown` during its payment and `peer_payment_count` of user 1, and then wipes
+/// user 1. Returns whether both vote again.
+fn recover_from_crash_and_wipe(seed: u64, countdown: u32, peer_payment_count: usize) -> bool {
     let mut world = create_kitty(seed, 2);
     let devices = [0, 1].map(|user| world.users[user].device);
     // The earlier payments decide whose event ends the next block.
@@ -23,9 +26,20 @@ fn recover_from_crash_and_wipe(seed: u64, countdown: u32) -> bool {
         world.advance_time(Duration::from_secs(2));
     }
     world.submit_payment(0, 1);
+    if peer_payment_count > 0 {
+        world.set_disk_fault(devices[0], Some(DiskFault::SlowSyncs(Duration::from_millis(300))));
+    }
+    for index in 0..peer_payment_count {
+        // Incompressible references make large events.
+        let reference = String::from_iter((0..64).map(|_| char::from(world.rng.sample(Alphanumeric))));
+        let request = Request::Transfer { payee: world.users[0].key, amount: 1, reference };
+        let id = format!("load{index}").parse().unwrap();
+        world.run_on_group(1, KITTY, |group| group.update(|engine, now| engine.queue_submission(now, id, request)));
+    }
     world.scheduler.update_process(devices[0], |process, _| process.crash_countdown = Some(countdown));
     world.wait_until(Duration::from_secs(2), |world| world.report.counts.contains_key("fault.crash_at_sync"));
     devices.into_iter().for_each(|device| world.stop_device(device));
+    world.set_disk_fault(devices[0], None);
     disk::copy_key(&world.devices[devices[1]].directory, &world.devices[devices[1]].directory);
     devices.into_iter().for_each(|device| world.start_device(device, None));
     join_group_as(&mut world, 1, KITTY);
@@ -37,7 +51,16 @@ fn recover_from_crash_and_wipe(seed: u64, countdown: u32) -> bool {
 fn group_of_two_recovers_if_one_voter_crashes_at_any_sync_and_the_other_loses_its_store() {
     let cases = Vec::from_iter((0..6).flat_map(|seed| (1..12).map(move |countdown| (seed, countdown))));
     let failures: Vec<_> =
-        cases.into_par_iter().filter(|&(seed, countdown)| !recover_from_crash_and_wipe(seed, countdown)).collect();
+        cases.into_par_iter().filter(|&(seed, countdown)| !recover_from_crash_and_wipe(seed, countdown, 0)).collect();
+    assert_eq!(failures, []);
+}
+
+/// Bug 3601. The events that arrive during one slow commit exceed a page of the rollback counter.
+#[test]
+fn loaded_group_of_two_recovers_if_one_voter_crashes_at_any_sync_and_the_other_loses_its_store() {
+    let cases = Vec::from_iter((0..3).flat_map(|seed| (1..16).map(move |countdown| (seed, countdown))));
+    let failures: Vec<_> =
+        cases.into_par_iter().filter(|&(seed, countdown)| !recover_from_crash_and_wipe(seed, countdown, 300)).collect();
     assert_eq!(failures, []);
 }
 

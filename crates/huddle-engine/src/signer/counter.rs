@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use huddle_ledger::Ledger;
+use huddle_ledger::{Ledger, get_max_lost_count};
 use huddle_store::{CounterOrder, MAX_COUNTER_BYTES, Result as StoreResult, Store, Table};
 use huddle_types::{Event, EventBody, Hash, Item, Nonce, Signature, codec};
 use rand::RngExt;
@@ -15,9 +15,11 @@ use crate::node_view::NodeView;
 use crate::outbox::Outbox;
 use crate::tables::SIGNER;
 
-/// The counter's file holds the newest ancestors of an own event as far as the write stays within one page. In a small
-/// group that is all that the store's commit adds, and no other voter in reach may hold them.
+/// Beyond the events that a renewal can need, the counter's file holds the newest ancestors of an own event as far as the
+/// write stays within one page.
 const REDO_BYTES: usize = 4000;
+/// Allows for the longer encoding of the list's length.
+const MAX_REDO_BYTES: usize = MAX_COUNTER_BYTES - 8;
 const UNMATCHED_SIGNER: Table<(), UnmatchedSigner> = Table::new("engine.unmatched_signer");
 
 /// The state of an only voter before it was opened with a counter that did not match. No renewal can give it a new id, so
@@ -38,6 +40,21 @@ struct CounterValue {
     watermark: Watermark,
     /// The generation of a rolled-back store that was opened after the mark was written.
     unverified: Option<Generation>,
+}
+
+impl CounterValue {
+    /// Appends `events` up to [`REDO_BYTES`], and the first `required_count` of them up to [`MAX_REDO_BYTES`].
+    fn append_events<'a>(&mut self, events: impl Iterator<Item = &'a Arc<Event>>, required_count: usize) {
+        let mut byte_count = codec::get_encoded_size(self);
+        for event in events {
+            let parts = (event.body().clone(), event.signed_header().signature);
+            byte_count += codec::get_encoded_size(&parts);
+            if byte_count > if self.events.len() < required_count { MAX_REDO_BYTES } else { REDO_BYTES } {
+                break;
+            }
+            self.events.push(parts);
+        }
+    }
 }
 
 /// Returns the counter's value when `store` was opened.
@@ -162,17 +179,15 @@ impl Signer {
         }
         let mut value = CounterValue { mark, events: Vec::new(), watermark, unverified: None };
         if let Some(own_event) = commits.get_unsynced_event().filter(|_| mark.redo_from.is_some()) {
-            let mut byte_count = codec::get_encoded_size(&value);
-            for event in [own_event].into_iter().chain(commits.iter_recent_events()) {
-                let parts = (event.body().clone(), event.signed_header().signature);
-                byte_count += codec::get_encoded_size(&parts);
-                if byte_count > REDO_BYTES && !value.events.is_empty() {
-                    break;
-                }
-                value.events.push(parts);
+            // A renewal's cut must include the own event, and the other holders of its ancestors may lose their stores.
+            let can_renew = get_max_lost_count(context.ledger.roster()) > 0;
+            let required_count = 1 + if can_renew { commits.get_uncommitted_event_count() } else { 0 };
+            value.append_events([own_event].into_iter().chain(commits.iter_recent_events()), required_count);
+            if value.events.len() < required_count {
+                (value.mark.redo_from, value.events) = (None, Vec::new());
             }
         }
-        let order = if mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
+        let order = if value.mark.redo_from.is_some() { CounterOrder::Concurrent } else { CounterOrder::AfterStore };
         context.store.set_counter(codec::encode(&value), order);
     }
 }
