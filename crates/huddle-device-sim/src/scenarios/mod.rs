@@ -6,6 +6,7 @@ mod forks;
 mod idle_customers;
 mod kitties;
 mod late_sales;
+mod leavers;
 mod orders;
 mod purchases;
 mod refreshes;

@@ -12,7 +12,17 @@ impl Group {
     pub fn look_up_submission(&self, id: SubmissionId, request: Request) -> Result<bool> {
         // This precedes the search, because the missed entries may arrive between the two.
         let completeness = self.check_own_entries_complete();
-        if self.has_submission(id, request)? { Ok(true) } else { completeness.map(|()| false) }
+        if self.has_submission(id, request)? {
+            return Ok(true);
+        }
+        // A node that has left keeps its radio off, so without a wake no retry would succeed.
+        if completeness.is_err()
+            && !self.has_only_visit()
+            && self.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left
+        {
+            self.update(Engine::wake)?;
+        }
+        completeness.map(|()| false)
     }
 
     fn check_own_entries_complete(&self) -> Result<()> {
