@@ -38,7 +38,7 @@ async fn leave_cancels_a_join_that_the_group_has_not_answered() {
 async fn retired_device_halts_and_its_member_votes_on_the_new_device() {
     let network = Network::start().await;
     let [ann, _ben, _cleo, mut dev] = network.form_group(["Ann", "Ben", "Cleo", "Dev"]).await;
-    dev.run_text(&["retire-device"]).await;
+    assert!(!dev.run_text(&["retire-device"]).await.contains("Not moved"));
     let status = dev.run_json(&["status"]).await;
     assert!(status["phase"] == "halted" && status["fault"]["code"] == "device_retired", "{status}");
     dev.expect_error(&["pay", "Ann", "1"], "halted").await;
@@ -74,7 +74,9 @@ async fn restarted_voter_vouches_for_a_member_on_a_new_device_after_confirm_devi
 async fn retire_device_keeps_a_group_of_which_it_is_the_only_voter() {
     let network = Network::start().await;
     let [ann] = network.form_group(["Ann"]).await;
-    ann.run_text(&["retire-device"]).await;
+    let text = ann.run_text(&["retire-device"]).await;
+    let group_id = ann.run_json(&["status"]).await["group_id"].as_str().unwrap().to_owned();
+    assert!(text.contains("Not moved") && text.contains(&group_id), "bug 3704: {text}");
     ann.run_text(&["deposit", "5"]).await;
     ann.wait_for_balance(10_500).await;
 }

@@ -1,6 +1,7 @@
 //! The steps that a user takes after an upgrade, and around a move to another device.
 
 use anyhow::Result;
+use huddle_engine::{Phase, Status};
 
 use super::context::Context;
 
@@ -16,7 +17,17 @@ pub async fn confirm_device(context: &Context) -> Result<()> {
 
 pub async fn retire_device(context: &Context) -> Result<()> {
     let groups = context.connect_node()?.retire_device().await?;
-    let text = "Retired: stop this node, and copy its data directory to the new device. A group of which this device \
-                is the only voter continues only here.";
+    let mut text = "Retired: stop this node, and copy its data directory to the new device.".to_owned();
+    for status in groups.groups.iter().filter(|status| is_running_sole_voter(status)) {
+        text += &format!(
+            "\nNot moved: this device is the only voter of {} ({}), which continues only here.",
+            status.settings.name, status.group_id
+        );
+    }
     context.output.print_value(&groups, text)
+}
+
+fn is_running_sole_voter(status: &Status) -> bool {
+    status.voters == [status.key]
+        && !matches!(status.phase, Phase::Halted | Phase::Left | Phase::Dissolved | Phase::Archived)
 }
