@@ -23,6 +23,8 @@ use crate::{Fault, SubmissionView};
 /// An output of a component.
 pub(crate) enum Effect {
     Message(Recipient, Message),
+    /// A message, or a reply to this address, that needs relays although its recipient seems to be in range.
+    RelayedMessage(Option<PeerId>, Recipient, Message),
     /// A message that answers a request from this address.
     Reply(PeerId, Recipient, Message),
     /// The group must order this item.

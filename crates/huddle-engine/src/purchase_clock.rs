@@ -6,7 +6,7 @@ use std::time::Duration;
 use huddle_customer::PRESENCE_TIMEOUT;
 use huddle_gossip::Gossip;
 use huddle_link::{MemberId, Recipient, Sender};
-use huddle_types::{Instant, Item, Voter};
+use huddle_types::{Account, Instant, Item, Voter};
 use rand::RngExt;
 
 use crate::carry::HeldItem;
@@ -174,7 +174,11 @@ impl PurchaseClock {
         let recipient = if query.is_relayed { Recipient::All } else { Recipient::Neighbors };
         // A sole voter is the only one that can answer, and a second copy is cheaper than a timeout.
         let copy_count = 1 + u32::from(!query.is_relayed && context.ledger.roster().voters.len() == 1);
-        (0..copy_count).for_each(|_| context.send_message(recipient, Message::ClockQuery(query.clone())));
+        if query.is_relayed && context.node().is_customer() {
+            context.push_effect(Effect::RelayedMessage(None, recipient, Message::ClockQuery(query)));
+        } else {
+            (0..copy_count).for_each(|_| context.send_message(recipient, Message::ClockQuery(query.clone())));
+        }
         context.increment_counter("sent_clock_queries");
         context.set_deadline(Some(self.clock.get_query_time()));
     }
@@ -230,6 +234,13 @@ pub(crate) fn handle_clock_query(context: &mut Context, sender: Sender, query: &
     {
         let is_overheard = is_broadcast && !query.is_relayed;
         let recipient = if is_overheard { Recipient::Requesters } else { Recipient::Member(sender.member) };
-        context.push_effect(Effect::Reply(sender.peer, recipient, Message::ClockReply(reply)));
+        let ledger = context.ledger;
+        let is_sender =
+            |account: &Account| MemberId::from(&account.key) == sender.member && ledger.is_customer(account.id);
+        // A customer whose direct queries got no reply may be heard without hearing this voter.
+        context.push_effect(match query.is_relayed && ledger.iter_accounts().any(is_sender) {
+            true => Effect::RelayedMessage(Some(sender.peer), recipient, Message::ClockReply(reply)),
+            false => Effect::Reply(sender.peer, recipient, Message::ClockReply(reply)),
+        });
     }
 }

@@ -140,6 +140,14 @@ impl Router {
         }
     }
 
+    /// Routes a message from this node along a path through a relay, and floods it if there is none. A flood along a line
+    /// has one copy per hop, and a path [`PATH_COPY_COUNT`].
+    pub fn originate_relayed_message(&mut self, now: Instant, recipient: Recipient) -> Forwarding {
+        let header = self.create_header(recipient);
+        let route = self.find_route(now, recipient).filter(|route| recipient != Recipient::Member(route.next_hop));
+        self.build_hop(header, route, 1)
+    }
+
     pub fn handle_message(
         &mut self,
         now: Instant,

@@ -128,7 +128,6 @@ fn measure_unheard_customer(is_one_way: bool, seed: u64) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "bug 3580")]
 fn customer_that_hears_the_till_without_being_heard_pays_through_another() {
     let measure_median = |is_one_way| {
         let mut latencies = Vec::from_iter((1..=15).map(|seed| measure_unheard_customer(is_one_way, seed)));

@@ -24,6 +24,7 @@ mod one_way;
 mod quiet_groups;
 mod quorum;
 mod radio_latency;
+mod relayed_customers;
 mod restarts;
 mod restores;
 mod slow_cpu;

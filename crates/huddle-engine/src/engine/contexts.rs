@@ -134,6 +134,9 @@ impl Engine {
         for effect in effects {
             match effect {
                 Effect::Message(recipient, message) => self.send_message(recipient, &message),
+                Effect::RelayedMessage(peer, recipient, message) => {
+                    self.send_relayed_message(peer, recipient, &message)
+                }
                 Effect::Reply(peer, recipient, message) => self.send_reply(peer, recipient, &message),
                 Effect::FetchAccount(id) => self.catch_up.request_revival_proof(self.now, id),
                 Effect::FetchRecord(position) => self.catch_up.request_inclusion_proof(self.now, position),

@@ -10,7 +10,7 @@ use huddle_types::{Admission, Genesis, GroupKey, Instant, Invite, Join, Name, Ro
 use rand::rngs::ChaCha20Rng;
 use rand::{RngExt, SeedableRng};
 
-use super::{Engine, STORAGE_FAULT_CODE};
+use super::Engine;
 use crate::beacons::Beacons;
 use crate::clock::WallClock;
 use crate::late_sales::LateSales;
@@ -25,6 +25,7 @@ use crate::signer::counter::restore_unmatched_signer;
 use crate::statements::load_ledger;
 use crate::tables::{LOCAL_STATE, LocalState, SIGNER};
 use crate::till::Till;
+use crate::view::STORAGE_FAULT_CODE;
 use crate::view::check_invite;
 use crate::{Config, Error, NewGroup, Result};
 

@@ -56,6 +56,9 @@ pub enum MembershipRequest {
     Leave,
 }
 
+/// The [`Fault::code`] of a failed commit.
+pub(crate) const STORAGE_FAULT_CODE: &str = "storage_failed";
+
 /// Why a node has halted a group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
