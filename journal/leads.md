@@ -6,7 +6,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 - With [a change that was undone](returns-on-a-fast-channel.md#why-it-was-undone), one of two phones lacked a pending expense 5 s after a kill. That change may only have redrawn the test.
 - A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
-- A restored joiner orders from the genesis roster before it checks its invite's pin (see bug 1771).
 
 ## Hangs and refusals
 
@@ -28,10 +27,9 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Seeds that their tests do not run miss the limits of 960 (seed 12: 2.2 s) and 961 (seed 11: 30.5 s).
 - `delete` of a dissolved stall does not wait for customers that still fetch their history.
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
-- A group stops if 2 of 5 stores are wiped within a second of a third voter's sleep or leave, which makes it 2 of 4. The status may still show five voters (4 of 4 runs).
-- `retire-device` succeeds on a device that has just become the only voter, and does not name the group that cannot move.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.
+- A voter that restores a backup and leaves at once sometimes stays in `leaving` for the whole minute of a small roster (5 of 120 runs). Probably nobody requests the checkpoint that it awaits, because it sends no `HandoverQuery`.
 - A dishonest quorum of any old roster can halt a group.
 - Two branches may still miss each other if the common roster endorses only the shorter one's first certificate, whose log has not diverged yet, and the longer one has new voter ids.
 - With checkpoints every 2 s and archiving forced on, one group stalled with 3 of 4 voters, and a receipt was briefly unavailable. The stall did not recur in 80 seeded engine runs of 20 outages each with such a build.
@@ -45,6 +43,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Tests
 
 - The device simulation's random steps have no collector, block list, quota, channel fault or cancelled pending expense. Its `debts` and `failover` oracles have no seeded bug. No site run tests failover.
+- Device simulation seed 540001130 at `b540109c` failed for a group that rightly stopped. A renewal gave two of three ids to former devices, and no device was current long enough to show that to the oracle.
 - Bugs 1751, 1752, 1754 to 1758 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1470 to 1475, 1660 and 1661 never ran against the unfixed code.
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,

@@ -313,7 +313,7 @@ impl Engine {
     }
 
     pub(super) fn update_phase(&mut self) {
-        with_context!(self, |context| self.membership.update_retirement_check(context, &self.gossip));
+        with_context!(self, |context| self.membership.update_retirement_check(context, &self.gossip, &self.consensus));
         if self.is_archive() {
             return self.membership.mark_archived();
         }
@@ -351,8 +351,11 @@ impl Engine {
         let own_id = self.node().get_own_id();
         // A leaver may be the only holder of an absent member's pending entries.
         let holds_entries = !has_started_handover && self.pending_pool.has_foreign_runs(&self.ledger, own_id);
+        // The history can arrive before the end of the sync. Its results stay pending until the node is current.
+        let withholds_results =
+            || !self.freshness.is_ready() && self.reader().iter_unreported_results().next().is_some();
         if let Some(phase) = membership::find_terminal_phase(&self.planner(), has_started_handover, can_pass_requests)
-            && !(phase == Phase::Left && holds_entries)
+            && !(phase == Phase::Left && (holds_entries || withholds_results()))
         {
             return self.postpone_terminal_phase(phase);
         }

@@ -36,7 +36,7 @@ pub(super) struct RollCall {
 
 impl RollCall {
     pub fn record_entry(&mut self, now: Instant, position: Position, record: &LogRecord) {
-        let Some(EntryRecord { account, operation, .. }) = record.as_entry() else { return };
+        let Some(EntryRecord { account, operation, rejection, .. }) = record.as_entry() else { return };
         match (operation, &mut self.own_call) {
             (_, Some(call)) if call.marker == *operation => call.position = Some(position),
             (Operation::Barrier { salt }, _) if salt.starts_with(&MARKER_PREFIX) => {
@@ -44,7 +44,7 @@ impl RollCall {
                 let previous = self.markers.get(account).filter(|(_, time)| now < *time + MARKER_TIMEOUT);
                 self.markers.insert(*account, (previous.map_or(position, |(position, _)| *position), now));
             }
-            (Operation::Resume { .. } | Operation::Leave, _) => _ = self.markers.remove(account),
+            (Operation::Resume { .. } | Operation::Leave, _) if rejection.is_none() => _ = self.markers.remove(account),
             _ => {}
         }
     }

@@ -6,6 +6,7 @@ mod faults;
 mod price_codes;
 mod rejoining;
 mod remote_voters;
+mod restored_leavers;
 mod till_faults;
 
 use std::collections::BTreeMap;

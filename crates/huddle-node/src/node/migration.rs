@@ -50,7 +50,8 @@ impl Node {
     /// of which it is the only voter cannot move, and keeps running. If a group fails, the others are still retired.
     ///
     /// It blocks for up to 5 s while each group's other voters answer, and wakes a group that retains its vote. If one might
-    /// not recover without them, it fails with `voters_unavailable` and retires nothing.
+    /// not recover without them, it fails with `voters_unavailable` and retires nothing. It fails with `halted`
+    /// instead if a storage fault keeps it from asking.
     /// The device then signs no challenge and no blocks, until its data directory moves back.
     pub fn retire_device(&self) -> Result<()> {
         let groups = self.list_groups();
@@ -60,8 +61,9 @@ impl Node {
             group.block_on(group.wait_until(|engine| Ok(engine.has_passed_retirement_check()?.then_some(()))))
         };
         let results = Vec::from_iter(groups.iter().zip(start_results).map(await_check));
-        let is_refusal =
-            |result: &Result<()>| result.as_ref().is_err_and(|error| error.get_code() == "voters_unavailable");
+        let is_refusal = |result: &Result<()>| {
+            result.as_ref().is_err_and(|error| matches!(error.get_code(), "voters_unavailable" | "halted"))
+        };
         if results.iter().any(is_refusal) {
             return results.into_iter().filter(is_refusal).collect();
         }

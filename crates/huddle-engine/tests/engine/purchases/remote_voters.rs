@@ -10,7 +10,7 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Stall {
     /// Forms a group of `voter_count` voters with credit, and one customer. The last voter has paid once.
-    fn open_with_credit(voter_count: usize) -> Self {
+    pub(super) fn open_with_credit(voter_count: usize) -> Self {
         let (mut network, issuer) = (Network::default(), Some(derive_key(FOUNDER).get_public_key()));
         network.add_device(MemoryDisk::new(), |config, store, now| {
             let settings = GroupSettings { credit_limit: 1_000_000, issuer, ..Default::default() };
