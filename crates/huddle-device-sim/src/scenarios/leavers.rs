@@ -1,8 +1,11 @@
 //! What a device answers after it has left its group.
 
+use std::time::Duration;
+
 use huddle_engine::{Phase, Request};
 use huddle_node::Group;
 
+use super::TIMEOUT;
 use super::rosters::{KITTY, create_kitty};
 use crate::world::{UserId, World};
 
@@ -20,6 +23,11 @@ fn repeated_lookup_of_a_restarted_leaver_gets_an_answer() {
         let device = world.users[LEAVER].device;
         world.query_group(device, KITTY, |group| group.look_up_submission("unused".parse().unwrap(), request))
     };
-    world.expect_within_timeout(|world| look_up_unused_id(world) == Some(false));
+    // Bug 3800: the retries are faster than the voters' attestation.
+    let deadline = world.scheduler.get_time() + TIMEOUT;
+    while look_up_unused_id(&world) != Some(false) {
+        assert!(world.scheduler.get_time() < deadline, "no answer after {TIMEOUT:?}");
+        world.advance_time(Duration::from_millis(10));
+    }
     assert_eq!(world.get_kitty_status(LEAVER).phase, Phase::Left);
 }

@@ -16,10 +16,9 @@ impl Group {
             return Ok(true);
         }
         // A node that has left keeps its radio off, so without a wake no retry would succeed.
-        if completeness.is_err()
-            && !self.has_only_visit()
-            && self.read(|engine, _| Ok(engine.get_phase()))? == Phase::Left
-        {
+        // Another wake would restart the running one.
+        let is_offline = |engine: &Engine, _| Ok(engine.get_phase() == Phase::Left && !engine.is_radio_on());
+        if completeness.is_err() && !self.has_only_visit() && self.read(is_offline)? {
             self.update(Engine::wake)?;
         }
         completeness.map(|()| false)
