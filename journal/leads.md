@@ -25,7 +25,6 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 - Device simulation seed 7002731 at `1ad6ec1f` waited 180 s for lost history, perhaps as in 433. The oracle now exempts such waits.
 - Wrong repair symbols under forged addresses may make every peer a suspect, as invalid events did (950).
 - Seeds that their tests do not run miss the limits of 960 (seed 12: 2.2 s) and 961 (seed 11: 30.5 s).
-- `delete` of a dissolved stall does not wait for customers that still fetch their history.
 - Staff who open a second counter beside a lost till keep sending that stall carry requests, with the usual backoff.
 - On multicast with a path MTU of 1,280, a backfill of large frames took 72 s in one run on an overloaded machine.
 - At load averages of 400 to 800, one rejoin after store damage stayed `catching_up` for over 30 s, and one `stall reopen` timed out.

@@ -72,6 +72,8 @@ pub(crate) struct Context {
     pub read_until_us: AtomicU64,
     /// True from `enter_background` until `enter_foreground`. Both set it before they visit the groups.
     pub is_in_background: AtomicBool,
+    /// Changes each time the device has run its timers, and when it closes.
+    pub timer_ticks: tokio::sync::watch::Sender<()>,
 }
 
 impl Context {

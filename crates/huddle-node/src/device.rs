@@ -109,6 +109,7 @@ impl Device {
             counters,
             read_until_us,
             is_in_background: Default::default(),
+            timer_ticks: Default::default(),
         });
         context.directory.recover_new_stores()?;
         let group_ids = context.directory.list_group_ids(GroupFile::Store)?;
@@ -174,6 +175,7 @@ impl Device {
         }
         self.update_lineages(&groups);
         self.start_maintenance();
+        self.context.timer_ticks.send_replace(());
     }
 
     /// Closes every store and unlocks the data directory, without notice to the groups.
@@ -181,6 +183,7 @@ impl Device {
         *self.is_open.lock() = false;
         self.list_groups().iter().for_each(|group| group.stop(CLOSED_REASON));
         self.context.customer.close(&self.context);
+        self.context.timer_ticks.send_replace(());
         self.failover.close();
         self.context.tickets.close();
         self.context.store.close();

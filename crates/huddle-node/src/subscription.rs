@@ -1,9 +1,13 @@
 //! Resumable streams of final entries.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+
 use huddle_engine::{EntryPage, EntryView, ErrorClass, PageQuery};
 
 use crate::error::Result;
-use crate::group::Group;
+use crate::group::{FetchSchedule, Group};
 
 /// Number of entries that a subscription reads, and buffers, at a time.
 const PAGE_LIMIT: usize = 100;
@@ -26,14 +30,13 @@ pub struct Subscription {
     group: Group,
     feed: Feed,
     cursor: u64,
-    /// See [`Group::fetch_entries_before_visit`].
-    fetched_end: u64,
+    fetch_schedule: FetchSchedule,
     buffered_entries: std::vec::IntoIter<EntryView>,
 }
 
 impl Subscription {
     pub(crate) fn new(group: Group, feed: Feed, cursor: u64) -> Self {
-        Self { group, feed, cursor, fetched_end: 0, buffered_entries: Default::default() }
+        Self { group, feed, cursor, fetch_schedule: FetchSchedule::default(), buffered_entries: Default::default() }
     }
 
     /// Waits for the next entry. Cancelling the future loses no entry.
@@ -49,27 +52,35 @@ impl Subscription {
             }
             // A purchase without an account may wait for the store to get other members' entries.
             let mut changes = if self.feed == Feed::Log || self.group.has_visit() { all_changes } else { own_changes };
-            match self.read_page() {
+            let retry_at = match self.read_page() {
                 Ok(page) if !page.entries.is_empty() => {
                     self.cursor = page.next_cursor;
                     self.buffered_entries = page.entries.into_iter();
+                    continue;
                 }
+                Ok(_) if self.feed == Feed::History => {
+                    self.group.fetch_entries_before_visit(self.cursor, &mut self.fetch_schedule)
+                }
+                result => result.map(|_| None),
+            };
+            let retry_at = match retry_at {
                 Err(error) if error.get_class() != ErrorClass::Retryable => return Err(error),
-                _ => changes.changed().await.expect("the group owns the sender"),
-            }
+                result => result.unwrap_or(None),
+            };
+            let mut change = pin!(changes.changed());
+            let mut retry = pin!(retry_at.map(|deadline| self.group.sleep_until(deadline)));
+            poll_fn(|context| match change.as_mut().poll(context) {
+                Poll::Ready(_) => Poll::Ready(()),
+                Poll::Pending => retry.as_mut().as_pin_mut().map_or(Poll::Pending, |retry| retry.poll(context)),
+            })
+            .await;
         }
     }
 
-    fn read_page(&mut self) -> Result<EntryPage> {
+    fn read_page(&self) -> Result<EntryPage> {
         let query = PageQuery { cursor: self.cursor, limit: PAGE_LIMIT, is_descending: false };
         match self.feed {
-            Feed::History => {
-                let page = self.group.read_history(query)?;
-                if page.entries.is_empty() {
-                    self.fetched_end = self.group.fetch_entries_before_visit(self.fetched_end.max(self.cursor))?;
-                }
-                Ok(page)
-            }
+            Feed::History => self.group.read_history(query),
             Feed::Log => self.group.read(|engine, _| engine.read_log(query)),
         }
     }

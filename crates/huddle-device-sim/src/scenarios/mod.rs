@@ -1,7 +1,9 @@
 //! Directed tests of whole devices. Time is virtual, so none depends on the machine's speed.
 
 mod background;
+mod blocking_calls;
 mod crashes;
+mod deletions;
 mod forks;
 mod idle_customers;
 mod kitties;

@@ -120,7 +120,7 @@ fn stream_of_a_leaver_fetches_the_refund_before_a_purchase_without_an_account() 
 
 /// Bug 3646.
 #[test]
-fn stream_of_a_leaver_out_of_range_fetches_once_and_skips_nothing() {
+fn stream_of_a_leaver_out_of_range_ends_its_fetch_and_skips_nothing() {
     let mut shop = Shop::open(1, &[1000, 1000]);
     refund_member_after(&mut shop, Group::leave, Phase::Left);
     let mut consumer = StreamConsumer::subscribe(&shop);
@@ -131,6 +131,26 @@ fn stream_of_a_leaver_out_of_range_fetches_once_and_skips_nothing() {
     assert!(!shop.world.run_on_group(shop.customer, STALL, |group| group.read(|engine, _| Ok(engine.is_radio_on()))));
     shop.world.set_partition(&[shop.customer], None);
     consumer.expect_whole_history(&mut shop);
+    assert_eq!(consumer.list_payments(), REFUNDED_PAYMENTS);
+}
+
+/// Bug 3821.
+#[test]
+fn stream_of_a_leaver_repeats_a_failed_fetch_with_a_backoff() {
+    let mut shop = Shop::open(1, &[1000, 1000]);
+    refund_member_after(&mut shop, Group::leave, Phase::Left);
+    let mut consumer = StreamConsumer::subscribe(&shop);
+    assert_eq!(shop.buy_with_printed_code("visitor", 50), "applied");
+    shop.world.set_partition(&[shop.customer], Some(1));
+    let is_radio_on = |group: &Group| group.read(|engine, _| Ok(engine.is_radio_on()));
+    let mut radio_seconds = 0;
+    for _ in 0..300 {
+        consumer.consume_entries(&mut shop, 1);
+        radio_seconds += u32::from(shop.world.run_on_group(shop.customer, STALL, is_radio_on));
+    }
+    assert!(radio_seconds <= 60, "{radio_seconds}");
+    shop.world.set_partition(&[shop.customer], None);
+    consumer.consume_entries(&mut shop, 100);
     assert_eq!(consumer.list_payments(), REFUNDED_PAYMENTS);
 }
 

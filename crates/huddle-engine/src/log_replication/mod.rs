@@ -89,8 +89,8 @@ pub(crate) struct LogReplication {
     confirmations: Confirmations,
     handover: Handover,
     restore: Restore,
-    /// How many catch-up requests this node has served, and until when their senders may send more.
-    service: (u64, Instant),
+    /// The number of served catch-up requests, and when that last changed.
+    service: (u64, Option<Instant>),
     outputs: VecDeque<Output>,
 }
 
@@ -116,13 +116,18 @@ impl LogReplication {
 
     /// Returns whether a neighbor has fetched from this device so recently that it may send another request.
     pub fn is_serving(&self, now: Instant) -> bool {
-        now < self.service.1
+        self.service.1.is_some_and(|time| now < time + SERVICE_TIMEOUT)
+    }
+
+    /// Returns when a neighbor last fetched from this device.
+    pub fn get_last_service_time(&self) -> Option<Instant> {
+        self.service.1
     }
 
     /// Notes the total number of catch-up requests that this node has served.
     pub fn record_service(&mut self, now: Instant, served_count: u64) {
         if served_count != self.service.0 {
-            self.service = (served_count, now + SERVICE_TIMEOUT);
+            self.service = (served_count, Some(now));
         }
     }
 

@@ -4,13 +4,25 @@
 //! store nor the visit can still get one there.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use huddle_engine::{Engine, EntryPage, Error as EngineError, PageQuery, Phase};
-use huddle_types::Position;
+use huddle_types::{Instant, Position};
 
 use super::Group;
 use crate::customer::VisitReader;
 use crate::error::Result;
+
+/// The first and the longest time between the starts of a former member's fetches, each of which keeps its radio on for up to 10 s.
+const FETCH_INTERVALS: (Duration, Duration) = (Duration::from_secs(12), Duration::from_secs(300));
+
+/// The backoff of [`Group::fetch_entries_before_visit`] for the purchase before `visit_end`.
+#[derive(Debug, Default)]
+pub(crate) struct FetchSchedule {
+    visit_end: Position,
+    retry_at: Instant,
+    interval: Duration,
+}
 
 /// Merges the pages that a store and a visit have for `query`. A store's page may end early, so the result ends where that one does.
 fn merge_pages(query: PageQuery, stored: EntryPage, mut visited: EntryPage) -> EntryPage {
@@ -109,25 +121,45 @@ impl Group {
         Ok((page, visit_end))
     }
 
-    /// Has the store of a former member fetch the entries that precede its latest purchase without an account, unless that
-    /// purchase is below `fetched_end`. Returns the `fetched_end` of the next call, so that a stall out of range is asked once.
-    pub(crate) fn fetch_entries_before_visit(&self, fetched_end: Position) -> Result<Position> {
+    /// Has the store of a former member fetch the entries that precede its latest purchase without an account, if that is at `cursor`
+    /// or later and `schedule` allows. Returns when to call it again, unless a change of status precedes that.
+    pub(crate) fn fetch_entries_before_visit(
+        &self,
+        cursor: Position,
+        schedule: &mut FetchSchedule,
+    ) -> Result<Option<Instant>> {
         if self.is_visit() || !self.has_visit() {
-            return Ok(fetched_end);
+            return Ok(None);
         }
         let visit_end = self.read_visit(|visit| Ok(visit.get_history_end()))?;
-        let is_fetch_due = |engine: &Engine| {
-            visit_end > engine.get_log_head().length
+        if visit_end <= cursor {
+            return Ok(None);
+        } else if visit_end != schedule.visit_end {
+            *schedule = FetchSchedule { visit_end, ..FetchSchedule::default() };
+        }
+        self.update(|engine, now| {
+            let is_fetch_needed = visit_end > engine.get_log_head().length
                 && engine.get_phase() == Phase::Left
                 && !engine.is_refreshing()
-                && !self.0.context.is_in_background.load(Ordering::SeqCst)
-        };
-        if visit_end <= fetched_end {
-            return Ok(fetched_end);
+                && !self.0.context.is_in_background.load(Ordering::SeqCst);
+            if is_fetch_needed && schedule.retry_at <= now {
+                let (min_interval, max_interval) = FETCH_INTERVALS;
+                schedule.interval = (2 * schedule.interval).clamp(min_interval, max_interval);
+                schedule.retry_at = now + schedule.interval;
+                engine.wake(now)?;
+            }
+            Ok(is_fetch_needed.then_some(schedule.retry_at))
+        })
+    }
+
+    /// Completes at `deadline`, or never if the node closes first.
+    pub(crate) async fn sleep_until(&self, deadline: Instant) {
+        let context = &self.0.context;
+        let mut ticks = context.timer_ticks.subscribe();
+        while context.environment.read_monotonic() < deadline {
+            context.environment.schedule_deadline(deadline);
+            ticks.changed().await.expect("the context owns the sender");
         }
-        self.update(
-            |engine, now| if is_fetch_due(engine) { engine.wake(now).map(|()| visit_end) } else { Ok(fetched_end) },
-        )
     }
 
     /// Like [`Self::read_history`], but continues where that stops, so a later read may have more before its cursor.

@@ -1,6 +1,7 @@
 //! Removes a group from the device.
 
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use huddle_engine::{Engine, PageQuery, Phase, Request, SubmissionId, TicketStore};
 use huddle_types::{GroupId, Instant};
@@ -8,7 +9,12 @@ use huddle_types::{GroupId, Instant};
 use super::Node;
 use crate::device_store::{Durability, Row, StallEnd};
 use crate::error::{Error, PathContext, Result};
-use crate::group::has_sale_from;
+use crate::group::{Group, has_sale_from};
+
+/// After this long without a request, no customer counts as fetching from a dissolved stall.
+const FETCH_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+/// For how long such fetches can delay a deletion.
+const MAX_FETCH_WAIT: Duration = Duration::from_secs(15);
 
 /// What the user has agreed to lose.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,6 +33,8 @@ impl Node {
     /// stall of whose staff it is with a sale that no [saved statement](Group::record_saved_statement) holds, and a store that
     /// does not open, unless it is damaged or has an unknown format and is not that of a stall's staff.
     ///
+    /// Staff of a dissolved stall first wait up to 15 s while a customer is fetching the log from them.
+    ///
     /// With the files go the history, the receipts, the statement and the results of pending submissions, so any group
     /// but a cancelled join needs `should_discard_records`. Staff keep a stall's ticket blocks, and the statement of a
     /// vendor's stall that dissolved without a sale: see [`Self::list_ticket_evidence`].
@@ -36,6 +44,7 @@ impl Node {
     pub fn delete_group(&self, group_id: GroupId, should_discard_records: bool) -> Result<()> {
         if should_discard_records && let Ok(group) = self.get_stored_group(group_id) {
             group.recheck_confirmations();
+            group.block_on(self.wait_for_customer_fetches(&group));
         }
         self.remove_group(group_id, if should_discard_records { Consent::Records } else { Consent::Nothing })
     }
@@ -44,6 +53,23 @@ impl Node {
     /// this device holds are then lost to the other members.
     pub fn delete_last_copy(&self, group_id: GroupId) -> Result<()> {
         self.remove_group(group_id, Consent::LastCopy)
+    }
+
+    /// Waits while `group` is a dissolved stall of this staff device that serves requests. Customers confirm no copy, and only
+    /// the log has the results of those with a ledger.
+    async fn wait_for_customer_fetches(&self, group: &Group) {
+        let context = &self.device.context;
+        let max_deadline = context.environment.read_monotonic() + MAX_FETCH_WAIT;
+        let find_deadline = |engine: &Engine, now| {
+            let is_closed_stall = engine.get_phase() == Phase::Dissolved && engine.get_own_stall_issuer().is_some();
+            let deadline = engine.get_last_service_time().map(|time| max_deadline.min(time + FETCH_IDLE_TIMEOUT));
+            Ok(deadline.filter(|&deadline| is_closed_stall && now < deadline))
+        };
+        let mut ticks = context.timer_ticks.subscribe();
+        while let Ok(Some(deadline)) = group.read(find_deadline) {
+            context.environment.schedule_deadline(deadline);
+            ticks.changed().await.expect("the context owns the sender");
+        }
     }
 
     fn remove_group(&self, group_id: GroupId, consent: Consent) -> Result<()> {
