@@ -68,7 +68,7 @@ The whole change failed four tests of the full suite. A build with a switch for 
 | Sixteen busy customers, seed 3: p99 | 5.5 | 1.9 | The fix of bug 3402 |
 | Batched reads on a contended channel: p99 | 1.55 | Under 1.5 | Three earlier rosters in the anchors |
 | A flood of forks by 26 of 80, seed 5 | No convergence in 25 s | p99 10.4 | Turns lose the least charge |
-| `every_phone_sees_every_expense_although_only_two_are_ever_awake` | A phone lacks an expense after a kill | Passes | Not found |
+| `every_phone_sees_every_expense_although_only_two_are_ever_awake` | A phone lacks an expense after a kill | Passes | None: [bug 3680](bugs/bug-3680-restarted-voter-did-not-sync.md) failed one seed in twelve without the change |
 
 Without the first two parts, and with the third only from 3.2 Mbit/s on, the tests of bug 426 and of a large renewal failed instead. No failure was traced, and each is one seed, so a part
 may only have redrawn its run. The passing seeds would then hide those weaknesses.

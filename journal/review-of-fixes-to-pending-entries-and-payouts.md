@@ -39,6 +39,6 @@ The review was by reading; no test was run. No CI script or seeded bug changed. 
 | Browser: `demo.test.js` | Accepted | It repeats its setup after a suspension. Its assertions are unchanged. |
 | Browser: `continuations.test.js`, `debts.test.js` | As strict | A heading and a comment. |
 
-The fix of bug 3361 has no test in the repository.
+The fix of bug 3361 had no test in the repository then.
 
 Afterwards, `takings_model.rs` got the upper bound after the later batch, and runs both variants of two stalls on each seed.

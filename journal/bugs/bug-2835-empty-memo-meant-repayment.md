@@ -10,4 +10,5 @@
   repeated: `repayment_is_labeled_with_or_without_a_memo`. A memo then has 16 bytes less.
 - **No room in the entry.** Version 5 rejects a share of zero, shows a total above the shares, and logs no condition. Release 0.5.0 returns the whole memo as `reference`, also an invisible mark,
   and finds a repeated id by a tag that covers it.
+- **Not chosen: pick the memo by the account's history.** A restored store without a quorum cannot know which form its lost store sent for that id. The wrong one has another tag, and counts twice.
 - **Open** with `--id`: `repayment_with_a_chosen_id_is_labeled` is expected to fail.

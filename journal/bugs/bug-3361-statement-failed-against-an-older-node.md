@@ -4,4 +4,4 @@
 - **Symptom.** The command wrote the file, and exited with 1.
 - **Cause.** It records the saved statement through a route that 0.5.0 lacks.
 - **Fix.** The client ignores `unknown_path` for that request.
-- **Test.** None in the repository, because it needs the released binary. The tester's script of all commands against 0.5.0 nodes passes.
+- **Test.** `saved_statement_needs_no_record_on_a_node_without_that_route`, which fails without the fix. The tester's script of all commands against 0.5.0 nodes passes.

@@ -5,4 +5,5 @@
 - **Cause.** A link counts toward that limit, and the node signed none that the ledger would reject.
 - **Fix.** It signs the link once anyway. Each member that holds or orders it remembers it, and signs it if its own book has room, as for [bug 2831](bug-2831-leave-suppressed-the-link.md).
 - **Test.** `link_of_a_member_with_a_full_book_is_signed_once_and_reaches_the_others`.
-- **Limit.** If no member has room, as with 4,096 open expenses in the group, only those nodes know of it. The statement's file lacks it, and so does a member that skips that record by a checkpoint.
+- **Later fix.** If no member had room, the statement's file lacked the link, and so did a member that skipped its record by a checkpoint. Both now
+  [read rejected links from the log](../rejected-links.md). A holder without room also has a displaced link ordered. The tests are in `full_books.rs`.

@@ -5,7 +5,7 @@ mod common;
 use std::os::unix::fs::PermissionsExt;
 
 use common::{CommandOutput, Network, build_command, run_with_timeout};
-use huddle_api::{EntryQuery, ErrorBody, Order, Scope, StreamQuery, Update, UpdateStream};
+use huddle_api::{Client, Endpoint, EntryQuery, ErrorBody, Order, Scope, StreamQuery, Update, UpdateStream};
 use huddle_engine::{EntryKind, EntryView};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -170,4 +170,19 @@ async fn waiting_submission_is_answered_as_pending_when_the_node_stops() {
     let (response, ()) = tokio::join!(request.send(), stop_node);
     let body = response.unwrap().json::<Value>().await.unwrap();
     assert_eq!(body["state"], "pending", "{body}");
+}
+
+/// Bug 3361. Below an unknown prefix the node answers `unknown_path`, as release 0.5.0 does for this route.
+#[tokio::test]
+async fn saved_statement_needs_no_record_on_a_node_without_that_route() {
+    let network = Network::start().await;
+    let [ann] = network.form_group(["Ann"]).await;
+    let group = ann.connect_group().await;
+    let (statement, group_id) = (group.export_statement().await.unwrap(), group.get_status().await.unwrap().group_id);
+    let Endpoint { url, token } = ann.process.client().endpoint().clone();
+    let directory = tempfile::tempdir().unwrap();
+    let _published = Endpoint { url: format!("{url}/v1/absent"), token }.publish(directory.path()).unwrap();
+    let group = Client::connect(directory.path()).unwrap().select_group(group_id);
+    assert_eq!(group.get_status().await.unwrap_err().get_code(), "unknown_path");
+    group.record_saved_statement(&statement).await.unwrap();
 }

@@ -16,6 +16,7 @@ mod dissolution_query;
 mod entry_tree;
 pub(crate) mod exchange;
 pub(crate) mod known_entries;
+mod link_search;
 mod own_runs;
 pub(crate) mod portable_runs;
 mod restore_query;
@@ -37,6 +38,7 @@ use self::dissolution::DissolutionNotice;
 use self::dissolution_query::{DissolutionQuery, QUERY_MARKER};
 use self::entry_tree::{EntryTree, decode_leaf_row, encode_leaf_row, find_start};
 use self::known_entries::KnownEntries;
+use self::link_search::LinkSearch;
 use self::restore_query::RestoreQuery;
 use crate::outbox::ChainHead;
 use crate::presence::STALL_TIMEOUT;
@@ -116,6 +118,7 @@ pub(crate) struct PendingPool {
     offer_at: Option<Instant>,
     pub known_entries: KnownEntries,
     are_loaded_runs_known: bool,
+    link_search: LinkSearch,
     pub dissolution: DissolutionNotice,
     dissolution_query: DissolutionQuery,
     pub restore_query: RestoreQuery,
@@ -182,7 +185,12 @@ impl PendingPool {
     pub fn load(store: &Store) -> StoreResult<Self> {
         let rows = store.read_rows(&RUNS, .., Direction::Ascending, usize::MAX)?.into_iter();
         let runs = rows.map(|(_, (account, run))| (compute_key(account, &run.entries), run));
-        Ok(Self { runs: runs.collect(), known_entries: KnownEntries::load(store)?, ..Self::default() })
+        Ok(Self {
+            runs: runs.collect(),
+            known_entries: KnownEntries::load(store)?,
+            link_search: LinkSearch::load(store)?,
+            ..Self::default()
+        })
     }
 
     pub fn is_idle(&self) -> bool {
@@ -259,16 +267,15 @@ impl PendingPool {
         }
         let mut heads: BTreeMap<AccountId, Vec<ChainHead>> = BTreeMap::new();
         let dropped = self.runs.extract_if(.., |&(id, end), run| {
-            // A decline may follow its sender's `Leave`.
-            let Some(account) =
-                ledger.get_account(id).filter(|account| !account.is_expelled() && !ledger.is_dissolved())
-            else {
-                return true;
-            };
+            let Some(account) = ledger.get_account(id) else { return true };
             let heads = heads.entry(id).or_insert_with(|| vec![ChainHead::from_account(Some(account))]);
             let is_executable = heads.iter().rev().any(|&head| can_execute_at(head, &run.entries));
             heads.extend(is_executable.then_some(end));
-            !is_executable
+            if !is_executable {
+                self.known_entries.mark_displaced_run(id, &run.entries);
+            }
+            // A decline may follow its sender's `Leave`.
+            !is_executable || account.is_expelled() || ledger.is_dissolved()
         });
         self.changed.extend(dropped.map(|(key, _)| key));
     }
@@ -493,6 +500,7 @@ impl PendingPool {
                 }
             }
         }
+        self.link_search.save_changes(store);
         self.known_entries.save_changes(store) | !std::mem::take(&mut self.changed).is_empty()
     }
 }

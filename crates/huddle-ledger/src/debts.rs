@@ -29,6 +29,8 @@ pub struct GroupDebts {
     pub origin_results: BTreeMap<EntryOrigin, bool>,
     /// The unpaid requests of a group before version 5, which had no expenses. Its splits are among them, and do not count.
     pub unpaid_requests: Vec<CountedExpense>,
+    /// Whether the input lacks records of the log, among which may be a link that was rejected as `limit_reached`.
+    pub may_lack_link: bool,
     log_length: u64,
     /// The position from which a statement holds the log, and the entries that are applied from there on.
     applied_entries: Option<(Position, BTreeSet<EntryOrigin>)>,
@@ -122,8 +124,15 @@ impl GroupDebts {
         let origins = entries.filter_map(|entry| {
             Some(EntryOrigin { group: *statement.group(), author: find_key(&accounts, entry.account)?, tag: entry.tag })
         });
-        let applied_entries = Some((statement.log().length() - records.len() as u64, origins.collect()));
-        Self { applied_entries, ..Self::from_state(statement.genesis(), &statement.state, &accounts) }
+        let first_position = statement.log().length() - records.len() as u64;
+        let mut debts = Self {
+            applied_entries: Some((first_position, origins.collect())),
+            may_lack_link: first_position > 0 && statement.state.is_expense_book_full(),
+            ..Self::from_state(statement.genesis(), &statement.state, &accounts)
+        };
+        let links = records.iter().filter_map(|record| statement.state.find_rejected_link(record.as_entry()?));
+        links.for_each(|(group, generation, sender)| _ = debts.links.entry(group).or_insert((generation, sender)));
+        debts
     }
 
     /// `accounts` are by increasing id.
@@ -176,6 +185,7 @@ impl GroupDebts {
             lineage: genesis.get_lineage(),
             is_closed: state.is_dissolved,
             unpaid_requests: unpaid_requests.collect(),
+            may_lack_link: false,
             applied_entries: None,
             origin_results: BTreeMap::new(),
             log_length: state.log.length(),

@@ -2,17 +2,19 @@
 //!
 //! An expense's unpaid shares of accounts are an open request, so they are paid and declined like any other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use huddle_types::{
-    AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryOrigin, EntryTag, Expense, GroupId, GuestShare,
-    MAX_VOTERS, Memo, Name, Party, PaymentRequest, Position, Rejection, Share, Split, fold_name,
+    AccountId, Amount, CarriedAction, CarriedEntry, CopiedContent, EntryOrigin, EntryRecord, EntryTag, Expense,
+    GroupId, GuestShare, MAX_VOTERS, Memo, Name, Operation, Party, PaymentRequest, Position, PublicKey, Rejection,
+    Share, Split, fold_name,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::execution::ensure;
 use crate::money::check_amount;
 use crate::prepare::divide_amount;
+use crate::state::State;
 use crate::{Ledger, PrepareError};
 
 /// Sizes count in units of one account's share, of which a payload holds [`MAX_VOTERS`].
@@ -75,7 +77,63 @@ fn check_shares(total: Amount, shares: impl Iterator<Item = Amount> + Clone) -> 
     ensure((1..=total).contains(&shares.fold(0, Amount::saturating_add)), Rejection::InvalidSplit)
 }
 
+/// Returns whether an entry of `author` with `size` fits beside `sizes`, which are from [`State::list_book_sizes`].
+fn has_capacity(sizes: &[(AccountId, usize)], author: AccountId, size: usize) -> bool {
+    let is_within = |owner: Option<AccountId>, (max_count, max_size): (usize, usize)| {
+        let owned = sizes.iter().filter(|(each, _)| owner.is_none_or(|owner| owner == *each));
+        owned.clone().count() < max_count && owned.map(|(_, size)| size).sum::<usize>() + size <= max_size
+    };
+    is_within(Some(author), AUTHOR_LIMITS) && is_within(None, GROUP_LIMITS)
+}
+
+impl State {
+    /// Lists the author and the size of each open expense and carried entry.
+    fn list_book_sizes(&self) -> Vec<(AccountId, usize)> {
+        let book = &self.v5_extension.expense_book;
+        let expenses = book.expenses.iter().map(|(&position, expense)| {
+            let unpaid_count = self.requests.get(position).map_or(0, |open| open.request.shares.len());
+            let guest_size = GUEST_SHARE_SIZE * expense.guest_shares.len();
+            (
+                expense.author,
+                compute_base_size(&expense.memo) + unpaid_count + expense.declined_shares.len() + guest_size,
+            )
+        });
+        let carried = book.carried_entries.values().map(|(sender, entry)| {
+            let (base_size, share_size) = compute_carried_sizes(entry);
+            (*sender, base_size + share_size)
+        });
+        expenses.chain(carried).collect()
+    }
+
+    /// See [`Ledger::is_expense_book_full`].
+    pub(crate) fn is_expense_book_full(&self) -> bool {
+        // All links have one size.
+        let link = CarriedEntry::new_link(PublicKey([0; 32]), GroupId([0; 32]), 1);
+        let ((base_size, share_size), sizes) = (compute_carried_sizes(&link), self.list_book_sizes());
+        let authors = BTreeSet::from_iter(sizes.iter().map(|&(author, _)| author));
+        authors.into_iter().any(|author| !has_capacity(&sizes, author, base_size + share_size))
+    }
+
+    /// See [`Ledger::find_rejected_link`].
+    pub(crate) fn find_rejected_link(&self, record: &EntryRecord) -> Option<(GroupId, u8, PublicKey)> {
+        let (Operation::Carried(entry), Some(rejection)) = (&record.operation, record.rejection) else { return None };
+        let (group, generation) = entry.as_link()?;
+        let sender = match self.accounts.get(&record.account) {
+            // This rejection follows the checks of the origin's author and of its role, and the sender may be archived.
+            _ if rejection == Rejection::LimitReached => entry.origin.author,
+            Some(account) if !account.extension.is_customer || self.hosts.contains_key(&account.id) => account.key,
+            _ => return None,
+        };
+        Some((group, generation, sender))
+    }
+}
+
 impl Ledger {
+    /// Returns the group, the generation and the sender of the link in `record`, if a member has sent it and it is rejected.
+    pub fn find_rejected_link(&self, record: &EntryRecord) -> Option<(GroupId, u8, PublicKey)> {
+        self.state.find_rejected_link(record)
+    }
+
     /// Returns whether the entry at `position` is an expense that is not withdrawn and has a share that was not paid.
     pub fn is_open_expense(&self, position: Position) -> bool {
         self.state.v5_extension.expense_book.expenses.contains_key(&position)
@@ -135,25 +193,13 @@ impl Ledger {
     fn check_book_capacity(&self, author: AccountId, (base_size, share_size): (usize, usize)) -> Result<(), Rejection> {
         ensure(self.genesis.is_v5() && !self.is_customer(author), Rejection::InvalidArgument)?;
         ensure(share_size <= MAX_VOTERS, Rejection::InvalidRequest)?;
-        let book = &self.state.v5_extension.expense_book;
-        let expenses = book.expenses.iter().map(|(&position, expense)| {
-            let unpaid_count = self.get_open_request(position).map_or(0, |open| open.request.shares.len());
-            let guest_size = GUEST_SHARE_SIZE * expense.guest_shares.len();
-            (
-                expense.author,
-                compute_base_size(&expense.memo) + unpaid_count + expense.declined_shares.len() + guest_size,
-            )
-        });
-        let carried = book.carried_entries.values().map(|(sender, entry)| {
-            let (base_size, share_size) = compute_carried_sizes(entry);
-            (*sender, base_size + share_size)
-        });
-        let sizes = Vec::from_iter(expenses.chain(carried).chain([(author, base_size + share_size)]));
-        let is_within = |owner: Option<AccountId>, (max_count, max_size): (usize, usize)| {
-            let owned = sizes.iter().filter(|(each, _)| owner.is_none_or(|owner| owner == *each));
-            owned.clone().count() <= max_count && owned.map(|(_, size)| size).sum::<usize>() <= max_size
-        };
-        ensure(is_within(Some(author), AUTHOR_LIMITS) && is_within(None, GROUP_LIMITS), Rejection::LimitReached)
+        let sizes = self.state.list_book_sizes();
+        ensure(has_capacity(&sizes, author, base_size + share_size), Rejection::LimitReached)
+    }
+
+    /// Returns whether the ledger would reject some member's [link](CarriedEntry::new_link) as `limit_reached`.
+    pub fn is_expense_book_full(&self) -> bool {
+        self.state.is_expense_book_full()
     }
 
     /// Adds `expense`, which is the last record of the log and has `tag`.

@@ -297,6 +297,7 @@ pub fn describe_debts(currency: &Currency, view: &DebtsView) -> String {
             Some("log_unavailable") => {
                 "counts if the group applied it; this node lacks that part of the log".to_owned()
             }
+            Some("not_caught_up") => "undecided until this node has caught up; do not enter it again".to_owned(),
             Some("awaits_author") => "omitted until its author returns".to_owned(),
             Some("displaced") => "omitted: a restored or second device of its author has displaced it".to_owned(),
             Some(code) => format!("omitted: {}", format_code(&code)),

@@ -294,7 +294,9 @@ function createProvisionalRow(group, entry, key, hasBadge = true) {
   const explanation =
     rejection === "log_unavailable"
       ? "Counts if the group confirmed it. This device has yet to fetch that record."
-      : rejection && `Not counted. ${describeReason(isDisplaced ? "displaced" : rejection)}`;
+      : rejection === "not_caught_up"
+        ? "May still count once this device has caught up. Do not enter it again."
+        : rejection && `Not counted. ${describeReason(isDisplaced ? "displaced" : rejection)}`;
   return createRow({
     key,
     title: `${ENTRY_NOUNS[kind]} by ${formatParty(group, author)}`,

@@ -1,9 +1,11 @@
 //! Who owes whom, for members that hold only a part of a kitty's entries.
 
 mod continuations;
+mod full_books;
 mod known_entries;
 mod pending_entries;
 mod random_outages;
+mod restored_requests;
 
 use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState};
 use huddle_node::Group;

@@ -179,6 +179,7 @@ impl ViewBuilder<'_> {
 
     fn is_unsettled(&self, report: &DebtReport) -> bool {
         !report.is_current
+            || report.debts.may_lack_link
             || !report.provisional_entries.is_empty()
             || !report.undecided_requests.is_empty()
             || !report.debts.unpaid_requests.is_empty()

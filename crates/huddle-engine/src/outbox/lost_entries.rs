@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use huddle_store::Result as StoreResult;
-use huddle_types::{Condition, EntryRecord, EntryTag, LogRecord, Operation, Position};
+use huddle_types::{Condition, EntryRecord, EntryTag, LogRecord, Operation, Position, Rejection};
 
-use super::{ChainHead, ClientRequest, Intent, Outbox};
+use super::{ChainHead, ClientRequest, Intent, Outbox, State, SubmissionIndex};
 use crate::node_view::NodeView;
 use crate::tables::UNCLAIMED_ENTRIES;
 
@@ -45,6 +45,20 @@ impl Outbox {
         let requests = self.iter_requests().map(ClientRequest::compute_tag);
         let withdrawals = self.withdrawals.iter_unresolved().map(|(tag, _)| tag);
         self.iter_assignments(0).map(|assignment| assignment.tag).chain(requests).chain(withdrawals).collect()
+    }
+
+    /// Iterates over the requests without an expiry that are refused only because a lost store may have withdrawn them.
+    pub fn iter_restored_requests(&self) -> impl Iterator<Item = (SubmissionIndex, &ClientRequest)> {
+        self.iter_unassigned().filter(|&(index, _)| {
+            matches!(self.submissions[&index].state, State::Refused(Rejection::StoreRestored))
+                && !self.has_expiry(index)
+        })
+    }
+
+    /// Lets submission `index`, which is one of [`Self::iter_restored_requests`], get a nonce.
+    pub fn requeue_request(&mut self, index: SubmissionIndex) {
+        self.submissions.entry(index).and_modify(|submission| submission.state = State::Queued);
+        self.changed.insert(index);
     }
 
     /// Signs an entry of a lost store again, after all assigned ones. It has no client here.

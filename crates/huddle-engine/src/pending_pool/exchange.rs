@@ -43,6 +43,12 @@ pub(super) fn has_small_roster(node: NodeView) -> bool {
     node.ledger.roster().voters.len() <= MAX_SMALL_VOTER_COUNT
 }
 
+/// Returns whether a restarted voter syncs without evidence of a running group. In a small kitty it may meet a single neighbor,
+/// which takes few turns and holds no runs of the entries that it has ordered.
+pub(crate) fn needs_sync_after_restart(node: NodeView) -> bool {
+    can_hold_entries(node) && has_small_roster(node)
+}
+
 /// Returns this node's index in the roster, if it should submit runs now. If `is_urgent`, it does so during a stall too.
 fn find_own_index(node: NodeView, is_urgent: bool) -> Option<usize> {
     let can_order = is_urgent || node.status.is_current && !node.progress.is_stalled(node.now);
@@ -96,12 +102,21 @@ impl PendingPool {
         }
     }
 
-    /// Forgets the known entries that have a result now.
+    /// Forgets the known entries that have a result now, and adds the rejected links that the log has gained.
     pub fn update_known_entries(&mut self, context: &mut Context) -> StoreResult<()> {
         if !std::mem::replace(&mut self.are_loaded_runs_known, true) {
             self.add_loaded_runs(context.node());
         }
-        if !self.known_entries.is_idle() {
+        if can_hold_entries(context.node()) {
+            self.search_rejected_links(context.ledger, context.store)?;
+        }
+        if self.link_search.take_discovery() {
+            context.push_effect(Effect::OutboxStale);
+            context.push_effect(Effect::AnotherStep);
+        }
+        if self.known_entries.is_idle() {
+            self.link_search.save_changes(context.store);
+        } else {
             self.known_entries.remove_ordered_entries(context.ledger, context.store)?;
             self.save_entries(context);
         }

@@ -16,15 +16,16 @@ use huddle_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::creator::budget::MAX_PENDING_COUNT;
 use crate::outbox::{ChainHead, Outbox};
 
 /// By big-endian account id and tag.
 const KNOWN_ENTRIES: Table<[u8; 10], (EntryKey, KnownEntry)> = Table::new("engine.known_entries");
 
-/// Bounds the entries of an author that keeps displacing its own. An honest one has no more open expenses.
-const MAX_ENTRY_COUNT_PER_ACCOUNT: usize = 256;
+/// Bounds the entries of an author that keeps displacing its own. It covers all pending requests of a store and of a lost one.
+const MAX_ENTRY_COUNT_PER_ACCOUNT: usize = 2 * MAX_PENDING_COUNT;
 /// The records that one read of the log returns. A restart reads fewer than this many again.
-const PAGE_LENGTH: u64 = 1024;
+pub(super) const PAGE_LENGTH: u64 = 1024;
 
 /// The nonce of an own link that this node could not sign yet.
 const UNSIGNED_NONCE: Nonce = Nonce::MAX;
@@ -32,16 +33,26 @@ const UNSIGNED_NONCE: Nonce = Nonce::MAX;
 /// An entry's account and tag. A link has the start of its group's id in place of a tag.
 type EntryKey = (AccountId, EntryTag);
 
+/// What this node knows of the chain in which an entry has its nonce.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum ChainState {
+    /// It was only in an event. If that is dropped, its author may still send it.
+    InEvent,
+    /// The pool has had a signed run of it.
+    InRun,
+    /// Another chain of its account has executed.
+    Displaced,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KnownEntry {
     pub author: PublicKey,
     pub nonce: Nonce,
     pub operation: Operation,
     conditions: Vec<Condition>,
-    /// Whether the pool has had a signed run of it, or another chain has executed. Otherwise its author may still send it.
-    is_displaced_if_dropped: bool,
+    state: ChainState,
     /// Why it has ended without a record of its content: its account was closed, or its author has voided its tag. Views then tell
-    /// the members to settle it, so it is never signed again.
+    /// the members to settle it, so it is never signed again. A link has `LimitReached` once the log holds it with that rejection.
     end_reason: Option<Rejection>,
     /// The log has no result of it below this position.
     searched_length: Position,
@@ -97,15 +108,22 @@ impl Omission {
 }
 
 impl KnownEntry {
+    /// Returns the group of this link, if the log holds it with the rejection `LimitReached`.
+    fn find_logged_link(&self) -> Option<GroupId> {
+        find_link(&self.operation).filter(|_| self.end_reason == Some(Rejection::LimitReached)).map(|(group, _)| group)
+    }
+
     /// Returns why this entry of `account` does not count, given that no run or event executes it on `ledger`.
     pub fn classify_omission(&self, ledger: &Ledger, account: AccountId) -> Omission {
         let account = ledger.get_account(account);
         let is_nonce_free = account.is_some_and(|account| account.next_nonce <= self.nonce);
         match (self.end_reason, account) {
             _ if self.searched_length < ledger.log().length() && !is_nonce_free => Omission::LogUnavailable,
-            _ if ledger.is_dissolved() => Omission::Rejected(Rejection::Dissolved),
+            // Its author may have entered it again, so a later dissolution or leave must not tell the members to settle it.
+            (None | Some(Rejection::SenderClosed), _) if self.state == ChainState::Displaced => Omission::Displaced,
             (Some(reason), _) => Omission::Rejected(reason),
-            (_, Some(_)) if self.is_displaced_if_dropped || !is_nonce_free => Omission::Displaced,
+            _ if ledger.is_dissolved() => Omission::Rejected(Rejection::Dissolved),
+            (_, Some(_)) if self.state == ChainState::InRun || !is_nonce_free => Omission::Displaced,
             _ => Omission::AwaitsAuthor,
         }
     }
@@ -128,7 +146,7 @@ impl KnownEntries {
     fn insert_entry(&mut self, ledger: &Ledger, account: AccountId, tag: EntryTag, entry: KnownEntry) {
         let Some(key) = find_identity(tag, &entry.operation).map(|identity| (account, identity)) else { return };
         let is_known = |known: &KnownEntry| {
-            known.nonce == entry.nonce && known.is_displaced_if_dropped >= entry.is_displaced_if_dropped
+            known.nonce == entry.nonce && known.state >= entry.state || known.find_logged_link().is_some()
         };
         if self.entries.get(&key).is_some_and(is_known)
             || find_link(&entry.operation).is_some_and(|(group, _)| ledger.has_link(&group))
@@ -137,7 +155,8 @@ impl KnownEntries {
         }
         self.entries.insert(key, entry);
         self.changed.insert(key);
-        if self.iter_account(account).count() > MAX_ENTRY_COUNT_PER_ACCOUNT
+        if self.entries.len() > MAX_ENTRY_COUNT_PER_ACCOUNT
+            && self.iter_account(account).count() > MAX_ENTRY_COUNT_PER_ACCOUNT
             && let Some((&(_, oldest_tag), _)) = self.iter_account(account).min_by_key(|(_, entry)| entry.nonce)
         {
             self.remove_entry(account, oldest_tag);
@@ -152,7 +171,7 @@ impl KnownEntries {
                 nonce,
                 operation: operation.clone(),
                 conditions: run.iter_conditions(nonce).copied().collect(),
-                is_displaced_if_dropped: true,
+                state: ChainState::InRun,
                 end_reason: None,
                 searched_length: ledger.log().length(),
             };
@@ -167,7 +186,7 @@ impl KnownEntries {
             nonce: record.nonce,
             operation: record.operation.clone(),
             conditions: Vec::new(),
-            is_displaced_if_dropped: false,
+            state: ChainState::InEvent,
             end_reason: None,
             searched_length: ledger.log().length(),
         };
@@ -176,12 +195,14 @@ impl KnownEntries {
 
     /// Adds the final `record` if it is a member's link that `ledger` has rejected, as it does behind a `Leave`.
     pub fn add_rejected_link(&mut self, ledger: &Ledger, record: &EntryRecord) {
-        if record.rejection.is_some()
-            && find_link(&record.operation).is_some()
-            && !ledger.is_customer(record.account)
-            && let Some(account) = ledger.get_account(record.account)
+        let Some((.., sender)) = ledger.find_rejected_link(record) else { return };
+        self.add_record(ledger, sender, record);
+        if record.rejection == Some(Rejection::LimitReached)
+            && let Some(key) = find_identity(record.tag, &record.operation).map(|identity| (record.account, identity))
+            && let Some(entry) = self.entries.get_mut(&key).filter(|entry| entry.end_reason != record.rejection)
         {
-            self.add_record(ledger, account.key, record);
+            entry.end_reason = record.rejection;
+            self.changed.insert(key);
         }
     }
 
@@ -199,10 +220,14 @@ impl KnownEntries {
         }
     }
 
-    /// Returns whether a member has signed a link to `group` that the ledger lacks.
-    pub fn has_signed_link(&self, group: GroupId) -> bool {
-        let mut entries = self.entries.values().filter(|entry| entry.nonce != UNSIGNED_NONCE);
-        entries.any(|entry| find_link(&entry.operation).is_some_and(|(linked, _)| linked == group))
+    /// Returns whether the log holds a link to `group` that was rejected as `limit_reached`.
+    pub fn has_logged_link(&self, group: GroupId) -> bool {
+        self.entries.values().any(|entry| entry.find_logged_link() == Some(group))
+    }
+
+    /// Returns whether `account` has signed an entry with `tag` that has neither a result nor ended.
+    pub fn has_open_entry(&self, account: AccountId, tag: EntryTag) -> bool {
+        self.entries.get(&(account, tag)).is_some_and(|entry| entry.end_reason.is_none())
     }
 
     /// Records that the log has an entry of `account` with `tag`.
@@ -247,8 +272,18 @@ impl KnownEntries {
             for (&key, entry) in
                 self.entries.iter_mut().filter(|(key, entry)| key.0 == record.account && is_pending(entry))
             {
-                entry.is_displaced_if_dropped = true;
+                entry.state = ChainState::Displaced;
                 self.changed.insert(key);
+            }
+        }
+    }
+
+    /// Marks the entries of `run`, which no longer continues the chain of `account`. Those that have executed get a result.
+    pub(super) fn mark_displaced_run(&mut self, account: AccountId, run: &Entries) {
+        for (nonce, &tag) in run.get_nonces().zip(&run.tags) {
+            if let Some(entry) = self.entries.get_mut(&(account, tag)).filter(|entry| entry.nonce == nonce) {
+                entry.state = ChainState::Displaced;
+                self.changed.insert((account, tag));
             }
         }
     }
@@ -339,5 +374,29 @@ impl KnownEntries {
         }
         entries.sort_by_key(|(_, entry)| entry.nonce);
         entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use huddle_ledger::testing::{FOUNDER, TestGroup, create_genesis};
+
+    use super::*;
+
+    /// Bug 3641.
+    #[test]
+    fn every_pending_payment_of_a_store_and_of_a_lost_one_stays_known() {
+        let (group, mut known_entries) = (TestGroup::with_voters(create_genesis(0), 2), KnownEntries::default());
+        for index in 1..=2 * MAX_PENDING_COUNT as u64 + 1 {
+            let record = EntryRecord {
+                account: FOUNDER,
+                nonce: index,
+                tag: EntryTag(std::array::from_fn(|byte| index.to_le_bytes()[byte])),
+                operation: Operation::new_transfer(AccountId(1), 1),
+                rejection: None,
+            };
+            known_entries.add_record(&group.ledger, group.get_account(FOUNDER).key, &record);
+        }
+        assert_eq!(known_entries.iter_entries().count(), 2 * MAX_PENDING_COUNT);
     }
 }

@@ -111,10 +111,13 @@ impl GroupReader<'_> {
     /// Executes the own requests that have no nonce, and returns the rows of those that are invalid.
     fn execute_unsigned_requests(&self, provisional: &mut ProvisionalLedger) -> Result<Vec<EntryRow>> {
         let (own_id, mut invalid_requests, mut estimated_refunds) = (self.node.get_own_id(), Vec::new(), Vec::new());
+        let restored_requests = self.outbox.iter_restored_requests().filter(|_| self.planner.awaits_own_history());
+        let undecided_indices = BTreeSet::from_iter(restored_requests.map(|(index, _)| index));
         for (index, client) in self.outbox.iter_unassigned() {
             let tag = client.compute_tag();
             // Another store of this key may have signed or executed the request.
             if self.planner.depends_on_unknown_entries(&client.id, &client.request)
+                || undecided_indices.contains(&index)
                 || client.find_tagged_entry(self.node)?.is_some()
                 || provisional.entries.iter().any(|entry| (entry.account, entry.tag) == (own_id, tag))
                 || provisional.ledger.get_account(own_id).is_none()

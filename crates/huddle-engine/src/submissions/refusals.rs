@@ -42,10 +42,25 @@ impl OutboxEditor<'_, '_> {
 
     /// Refuses submission `index` if another store of this device has withdrawn it.
     pub fn refuse_withdrawn_request(&mut self, index: SubmissionIndex) -> StoreResult<()> {
-        if let Some((failure_store, client)) = self.state.failure_store.as_ref().zip(self.outbox.get_request(index))
-            && failure_store.contains_tag(client.compute_tag())?
-        {
+        if self.is_withdrawn_by_other_store(index)? {
             self.outbox.refuse_request(index, Rejection::StoreRestored);
+        }
+        Ok(())
+    }
+
+    fn is_withdrawn_by_other_store(&self, index: SubmissionIndex) -> StoreResult<bool> {
+        match self.state.failure_store.as_ref().zip(self.outbox.get_request(index)) {
+            Some((failure_store, client)) => Ok(failure_store.contains_tag(client.compute_tag())?),
+            None => Ok(false),
+        }
+    }
+
+    /// Lifts the refusal `store_restored` of submission `index`, unless another store of this device has withdrawn it.
+    pub fn requeue_restored_request(&mut self, index: SubmissionIndex) -> StoreResult<()> {
+        if !self.is_withdrawn_by_other_store(index)? {
+            self.outbox.requeue_request(index);
+            self.state.mark_stale();
+            self.context.push_effect(Effect::AnotherStep);
         }
         Ok(())
     }

@@ -64,14 +64,17 @@ impl Node {
     }
 
     /// Calls [`Engine::export_statement`]. If the kitty has other groups, the statement's debts are provisional, and its file
-    /// proves which entries `group` has applied. Its debts also list what this device knows to be left out.
+    /// proves which entries `group` has applied. So does the file of a group that would reject a link. Its debts also list what this device knows to be left out.
     pub(super) fn export_kitty_statement(&self, group: &Group) -> Result<StatementView> {
         let mut statement = group.update(Engine::export_statement)?;
         let Some(debts) = &mut statement.debts else { return Ok(statement) };
         // A statement covers one group, whatever another store holds.
         require_groups(debts, &Kitty { unidentified_groups: Vec::new(), ..self.device.find_kitty(group)? });
         debts.add_omissions(self.get_debts(group)?);
-        if !debts.missing_groups.is_empty() {
+        let (is_book_full, may_lack_link) =
+            group.read(|engine, _| Ok((engine.is_expense_book_full(), engine.may_lack_link())))?;
+        debts.is_provisional |= may_lack_link;
+        if !debts.missing_groups.is_empty() || is_book_full {
             group.read(|engine, _| engine.add_log_suffix(&mut statement))?;
         }
         Ok(statement)
@@ -86,7 +89,8 @@ impl Node {
     /// are still pending then are expected to apply.
     ///
     /// It fails with `entries_not_entered`, after it has tried every entry, if one is refused or rejected. It fails with
-    /// `already_continued` if the latest group has ended, or if a member has named a later group that this device lacks.
+    /// `already_continued` if the latest group has ended, or if a member has named a later group that this device lacks. It
+    /// fails with `invalid_argument` if this device has left the kitty, whose members would then not learn of the new group.
     pub fn continue_group(&self, group: &Group) -> Result<Group> {
         self.continue_kitty(group, false)
     }
@@ -188,10 +192,23 @@ impl Node {
             );
             return Err(EngineError::AlreadyContinued { group_id: later.group_id, advice }.into());
         }
+        check_link_delivery(&kitty)?;
         let members = group.list_members()?;
         let name = members.iter().find(|member| member.key == status.key).map_or("", |member| &member.name);
         self.found_group(NewGroup::new_continuation(&self.device.context.create_engine_config(), &genesis, name)?)
     }
+}
+
+/// Checks that some group of `kitty` can learn of a continuation from this device. Its members' sum would be final without it.
+fn check_link_delivery(kitty: &Kitty) -> Result<()> {
+    for (group, _) in &kitty.groups {
+        if group.read(|engine, now| Ok(engine.can_deliver_link(now)))? {
+            return Ok(());
+        }
+    }
+    let reason = "this device has left it or is leaving, so its members would not learn of the new group; join it again, or \
+                  let a member continue it";
+    Err(EngineError::InvalidArgument { parameter: "group_id", reason: reason.to_owned() }.into())
 }
 
 /// Returns the last group of `kitty`, if it continues that of `status`. Commands select the same one.

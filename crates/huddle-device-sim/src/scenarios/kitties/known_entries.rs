@@ -1,5 +1,6 @@
 //! An entry that a phone has held or shown is counted there, or is listed with the reason why it is not.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use huddle_engine::{DebtsView, Engine, Participant, Phase, Request};
@@ -18,7 +19,7 @@ fn format_omissions(view: &DebtsView) -> Vec<String> {
 }
 
 impl World {
-    fn list_omissions(&self, reader: UserId) -> Vec<String> {
+    pub(super) fn list_omissions(&self, reader: UserId) -> Vec<String> {
         format_omissions(&self.read_debts(reader, KITTY))
     }
 
@@ -27,7 +28,7 @@ impl World {
         self.run_on_node(reader, export).debts.unwrap()
     }
 
-    fn submit_transfer(&self, payer: UserId, id: &str, payee: UserId, amount: u64) {
+    pub(super) fn submit_transfer(&self, payer: UserId, id: &str, payee: UserId, amount: u64) {
         let request = Request::Transfer { payee: self.users[payee].key, amount, reference: id.to_owned() };
         self.submit_request(payer, KITTY, id, request);
     }
@@ -101,6 +102,29 @@ fn holder_lists_the_expense_that_its_restored_author_has_displaced_until_that_id
     world.submit_split(BEN, KITTY, "dinner", 40, &[ANN, BEN]);
     world.advance_time(TIMEOUT);
     assert_eq!((world.read_net(CLEO, BEN), world.list_omissions(CLEO)), ((20, false), Vec::new()));
+}
+
+/// Bug 3642. Ben has entered the expense again under another id, so nobody may be told to settle it.
+#[test]
+fn displaced_expense_keeps_its_reason_after_a_dissolution_or_its_authors_leave() {
+    for (is_leave, is_holder_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = hold_expense_out_of_range();
+        world.restore_backup(BEN);
+        world.set_partition(&[BEN], None);
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[CLEO], is_holder_late.then_some(1));
+        world.submit_split(BEN, KITTY, "again", 40, &[ANN, BEN]);
+        world.advance_time(TIMEOUT);
+        match is_leave {
+            true => world.run_on_group(BEN, KITTY, Group::leave),
+            false => world.submit_request(ANN, KITTY, "close", Request::Dissolve {}),
+        }
+        world.advance_time(TIMEOUT);
+        world.set_partition(&[CLEO], None);
+        world.advance_time(TIMEOUT);
+        let result = (world.read_net(CLEO, BEN), world.list_omissions(CLEO));
+        assert_eq!(result, ((20, false), vec!["dinner: displaced".to_owned()]), "{is_leave}, {is_holder_late}");
+    }
 }
 
 #[test]
@@ -372,7 +396,7 @@ fn link_of_a_member_with_a_full_book_is_signed_once_and_reaches_the_others() {
         assert_eq!(get_log_length(&world), log_length);
         let missing_ids = Vec::from_iter(world.read_debts(CLEO, KITTY).missing_groups.iter().map(|each| each.group_id));
         assert_eq!(missing_ids, [world.groups[continuation].id]);
-        assert!(is_everybody_full || world.sum_statements(&[(CLEO, KITTY)]).is_provisional);
+        assert!(world.sum_statements(&[(CLEO, KITTY)]).is_provisional);
     }
 }
 
@@ -394,6 +418,34 @@ fn link_of_a_member_that_continues_while_asleep_precedes_its_leave_or_dissolutio
         let missing_groups = world.sum_statements(&[(CLEO, KITTY)]).missing_groups;
         assert_eq!(Vec::from_iter(missing_groups.iter().map(|each| each.group_id)), [world.groups[continuation].id]);
     }
+}
+
+/// Bug 3647. Ben continues at each stage of his leave, in range or cut off and asleep.
+#[test]
+fn leaver_continues_only_if_its_link_reaches_the_earlier_group() {
+    let mut results = BTreeSet::new();
+    for delay_ms in [0, 50, 100, 200, 300, 400, 600, 800, 1000, 20_000] {
+        for is_asleep in [false, true] {
+            let mut world = form_kitty(5);
+            world.advance_time(EXCHANGE_TIME);
+            world.run_on_group(BEN, KITTY, Group::leave);
+            world.advance_time(Duration::from_millis(delay_ms));
+            if is_asleep {
+                world.set_partition(&[BEN], Some(1));
+                world.run_on_group(BEN, KITTY, |group| group.update(Engine::sleep));
+                world.advance_time(EXCHANGE_TIME);
+            }
+            let result = world.try_continue(BEN, KITTY);
+            world.advance_time(EXCHANGE_TIME);
+            world.set_partition(&[BEN], None);
+            world.run_on_group(BEN, KITTY, Group::wake);
+            world.advance_time(TIMEOUT);
+            let link_count = world.sum_statements(&[(ANN, KITTY)]).missing_groups.len();
+            assert_eq!(link_count, usize::from(result.is_ok()), "{delay_ms} ms, is_asleep: {is_asleep}, {result:?}");
+            results.insert(result);
+        }
+    }
+    assert_eq!(results, [Ok(()), Err("invalid_argument")].into());
 }
 
 /// Bug 3563. The backup has the request without a nonce, so the restored store voids it.

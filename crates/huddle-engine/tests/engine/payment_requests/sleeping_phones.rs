@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use huddle_engine::{DebtsView, Engine, Participant, Phase, Request, SubmissionState, WaitReason};
+use huddle_store::{Direction, Store, Table};
 
 use crate::network::{Network, derive_key};
 
@@ -111,6 +112,49 @@ fn every_phone_sees_every_expense_although_only_two_are_ever_awake() {
             assert_eq!(device.engine.export_statement(network.now).unwrap().debts, Some(debts));
         }
     }
+}
+
+/// Bug 3680. The only neighbor is idle, so it takes no turns and holds no runs.
+#[test]
+fn restarted_voter_gets_the_final_expenses_of_its_only_neighbor_at_once() {
+    for neighbor in 0..MEMBER_COUNT - 1 {
+        let (mut network, absent) = (form_idle_kitty(), MEMBER_COUNT - 1);
+        let authors = Vec::from_iter(0..absent);
+        for &author in &authors {
+            network.submit_expense(author, "dinner");
+            network.run_with_awake_devices(&authors, STEP);
+        }
+        network.end_absence(absent, Absence::Kill);
+        network.run_with_awake_devices(&[neighbor, absent], Duration::from_secs(1));
+        let nets = list_nets(&read_debts(&network.devices[absent].engine));
+        assert_eq!(nets, compute_expected_nets(&authors), "neighbor: {neighbor}");
+    }
+}
+
+/// Bug 3560. Release 0.5.0 stores a run without its known entries.
+#[test]
+fn upgraded_holder_lists_the_expense_that_a_dissolution_has_overtaken() {
+    let (mut network, author, holder) = (Network::form_group(7), 5, 6);
+    network.submit_expense(author, "taxi");
+    network.run_with_awake_devices(&[author, holder], 2 * STEP);
+    let disk = network.devices[holder].disk.create_copy();
+    let mut store = Store::open_memory(&disk.store).unwrap();
+    let table = Table::<[u8; 10], ()>::new("engine.known_entries");
+    let rows = store.read_rows(&table, .., Direction::Ascending, usize::MAX).unwrap();
+    assert_eq!(rows.len(), 1);
+    store.delete_row(&table, &rows[0].0);
+    store.commit().unwrap();
+    drop(store);
+    network.replace_device(holder, disk);
+
+    network.devices[0].engine.submit(network.now, "close".parse().unwrap(), Request::Dissolve {}).unwrap();
+    network.run_with_awake_devices(&[0, 1, 2, 3, 4], 6 * STEP);
+    network.run_with_awake_devices(&[0, 1, 2, 3, 4, holder], 6 * STEP);
+    let report = network.devices[holder].engine.build_durable_debt_report(network.now, &[]).unwrap();
+    let omitted = DebtsView::sum_groups(&[report], None).omitted_entries;
+    let omitted =
+        Vec::from_iter(omitted.iter().map(|each| (each.reference.as_str(), each.expected_rejection.as_deref())));
+    assert_eq!(omitted, [("taxi", Some("dissolved"))]);
 }
 
 #[test]
