@@ -125,9 +125,10 @@ impl GroupDebts {
             Some(EntryOrigin { group: *statement.group(), author: find_key(&accounts, entry.account)?, tag: entry.tag })
         });
         let first_position = statement.log().length() - records.len() as u64;
+        let can_be_continued = statement.genesis().extension.vendor.is_none();
         let mut debts = Self {
             applied_entries: Some((first_position, origins.collect())),
-            may_lack_link: first_position > 0 && statement.state.is_expense_book_full(),
+            may_lack_link: can_be_continued && first_position > 0 && statement.state.is_expense_book_full(),
             ..Self::from_state(statement.genesis(), &statement.state, &accounts)
         };
         let links = records.iter().filter_map(|record| statement.state.find_rejected_link(record.as_entry()?));
