@@ -44,9 +44,10 @@ pub(super) fn has_small_roster(node: NodeView) -> bool {
 }
 
 /// Returns whether a restarted voter syncs without evidence of a running group. In a small kitty it may meet a single neighbor,
-/// which takes few turns and holds no runs of the entries that it has ordered.
+/// which takes few turns and holds no runs of the entries that it has ordered. A roster that needs every voter cannot get far ahead.
 pub(crate) fn needs_sync_after_restart(node: NodeView) -> bool {
-    can_hold_entries(node) && has_small_roster(node)
+    let roster = node.ledger.roster();
+    can_hold_entries(node) && has_small_roster(node) && roster.get_quorum() < roster.voters.len()
 }
 
 /// Returns this node's index in the roster, if it should submit runs now. If `is_urgent`, it does so during a stall too.
