@@ -221,6 +221,17 @@ impl GroupDebts {
         self.links.iter().map(|(&group, &(generation, sender))| (group, generation, sender))
     }
 
+    /// Adds the links of `other`, which is of the same group and has no longer log.
+    pub fn merge_links(&mut self, other: &Self) {
+        other.links.iter().for_each(|(&group, &link)| _ = self.links.entry(group).or_insert(link));
+        self.may_lack_link &= other.may_lack_link || other.log_length < self.log_length;
+    }
+
+    /// Returns whether this names each group that `other` names, and rules out further links if `other` does.
+    pub fn covers_links(&self, other: &Self) -> bool {
+        other.links.keys().all(|group| self.links.contains_key(group)) && (other.may_lack_link || !self.may_lack_link)
+    }
+
     /// Removes the copies, unless this group is a continuation. Those of a first group can have no original.
     pub fn remove_invented_copies(&mut self) {
         self.carried_entries.retain(|(.., entry)| self.lineage.generation > 0 || entry.action == CarriedAction::Cancel);

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use huddle_ledger::{HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file};
+use huddle_ledger::{
+    GroupDebts, HistoryConflict, Proof, ProofError, VerifiedProof, VerifiedStatement, verify_proof_file,
+};
 use huddle_types::{Hash, MemoizingVerifier, PublicKey};
 use serde::Deserialize;
 use serde_json::Value;
@@ -103,7 +105,8 @@ fn check_proof_replaceable(path: &Path, content: &str, verifier: &MemoizingVerif
     let new = verify_proof_file(content.as_bytes(), None, verifier)?;
     match (&new, &old, covers_proof(&new, &old)) {
         (Proof::Statement(new), Proof::Statement(old), true) => {
-            Ok(!covers_attestation(new, old) || !covers_transfers(new, old))
+            let covers_links = GroupDebts::from_statement(new).covers_links(&GroupDebts::from_statement(old));
+            Ok(!covers_attestation(new, old) || !covers_transfers(new, old) || !covers_links)
         }
         (Proof::Receipt(_) | Proof::SaleReceipt(_), Proof::Receipt(_) | Proof::SaleReceipt(_), is_covered) => {
             Ok(!is_covered)
@@ -122,7 +125,7 @@ fn keep_copy(path: &Path, extension: &str) -> Result<PathBuf> {
 }
 
 /// Writes the proof `content`, unless `path` holds a file of another kind or a statement that it does not continue. A
-/// replaced receipt, attestation or list of transfers that it does not cover is kept at the returned path. It waits up to `lock_timeout` for the
+/// replaced receipt, attestation, list of transfers or proof of a link that it does not cover is kept at the returned path. It waits up to `lock_timeout` for the
 /// directory's lock.
 pub fn write_proof_file(path: &Path, content: &str, lock_timeout: Duration) -> Result<Option<PathBuf>> {
     let _lock = lock_parent_directory_within(path, lock_timeout)?;

@@ -204,6 +204,14 @@ impl DebtsView {
         let mut reports = reports.to_vec();
         reports.sort_by_key(|each| (each.rank, each.debts.group, std::cmp::Reverse(each.debts.get_log_length())));
         let debts = Debts::sum_groups(&Vec::from_iter(reports.iter().map(|report| report.debts.clone())));
+        // Only some statements of a group may hold the record of a rejected link.
+        reports.dedup_by(|other, longest| {
+            let is_same_group = other.debts.group == longest.debts.group;
+            if is_same_group {
+                longest.debts.merge_links(&other.debts);
+            }
+            is_same_group
+        });
         let mut group_ids = BTreeSet::new();
         reports.retain(|report| group_ids.insert(report.debts.group));
         let builder = ViewBuilder { debts, reports: &reports, reader };

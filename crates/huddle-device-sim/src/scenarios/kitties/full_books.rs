@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_engine::{DebtReport, DebtsView, Phase, Request};
-use huddle_ledger::{Proof, verify_proof_file};
+use huddle_engine::{DebtReport, DebtsView, Engine, Phase, Request};
+use huddle_ledger::{GroupDebts, Proof, VerifiedStatement, verify_proof_file};
 use huddle_node::Group;
 use huddle_types::{DirectVerifier, GroupId};
 
@@ -31,6 +31,18 @@ fn list_missing_ids(view: &DebtsView) -> Vec<GroupId> {
 }
 
 impl World {
+    /// Returns the statement of `user` without a `log_suffix`, as release 0.5.0 exports it, and the one that its node exports.
+    fn export_statement_pair(&self, user: UserId) -> [VerifiedStatement; 2] {
+        let views = [
+            self.run_on_group(user, KITTY, |group| group.update(Engine::export_statement)),
+            self.run_on_node(user, |node| node.export_statement(&node.get_group(self.groups[KITTY].id)?, None)),
+        ];
+        views.map(|view| match verify_proof_file(view.file.as_bytes(), None, &DirectVerifier).unwrap() {
+            Proof::Statement(statement) => *statement,
+            other => panic!("expected a statement, got {other}"),
+        })
+    }
+
     fn dissolve_full_kitty(&mut self) {
         self.submit_request(ANN, KITTY, "close", Request::Dissolve {});
         self.advance_time(TIMEOUT);
@@ -128,10 +140,23 @@ fn sum_of_a_full_book_without_a_link_is_final_only_with_the_whole_log() {
         let views = [world.read_debts(reader, KITTY), world.sum_statements(&[(reader, KITTY)])];
         assert_eq!(views.map(|view| view.is_provisional), [false; 2]);
     }
-    // Release 0.5.0 exports this file, which has no `log_suffix`.
-    let statement = world.run_on_group(ANN, KITTY, |group| group.update(huddle_engine::Engine::export_statement));
-    let Ok(Proof::Statement(statement)) = verify_proof_file(statement.file.as_bytes(), None, &DirectVerifier) else {
-        panic!("expected a statement");
-    };
-    assert!(DebtsView::sum_groups(&[DebtReport::from_statement(&statement)], None).is_provisional);
+    let [without_log, _] = world.export_statement_pair(ANN);
+    assert!(DebtsView::sum_groups(&[DebtReport::from_statement(&without_log)], None).is_provisional);
+}
+
+/// Bugs 3822 and 3823.
+#[test]
+fn statements_of_one_group_have_the_links_of_each_in_any_order() {
+    for is_continued in [false, true] {
+        let mut world = form_full_kitty(4, &[ANN, BEN, CLEO]);
+        let expected_ids = Vec::from_iter(is_continued.then(|| world.continue_before_checkpoint()));
+        world.dissolve_full_kitty();
+        let statements = world.export_statement_pair(CLEO);
+        let [without_log, with_log] = statements.each_ref().map(GroupDebts::from_statement);
+        assert!(with_log.covers_links(&without_log) && !without_log.covers_links(&with_log));
+        for order in [[0, 1], [1, 0]] {
+            let view = DebtsView::sum_groups(&order.map(|index| DebtReport::from_statement(&statements[index])), None);
+            assert_eq!((view.is_provisional, list_missing_ids(&view)), (is_continued, expected_ids.clone()));
+        }
+    }
 }
