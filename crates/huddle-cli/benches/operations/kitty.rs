@@ -58,8 +58,9 @@ async fn time_members(network: &Network, nodes: &[Node], groups: &[Group]) {
     }
 
     time_operation("Node::continue_group", 1, async || node.continue_group(group).unwrap()).await;
-    time_operation("POST …/continue", 1, async || client.continue_group().await.unwrap()).await;
-    time_command(&cli_member, 1, "continue").await;
+    // The other members have the link to that continuation, so a plain `continue` fails with `already_continued`.
+    time_operation("POST …/continue", 1, async || client.continue_group_separately().await.unwrap()).await;
+    time_command(&cli_member, 1, "continue --separate").await;
     time_call("Node::get_debts, over both groups", || node.get_debts(group)).await;
 }
 
