@@ -20,4 +20,4 @@ One run with seed 1, on a 32-core AMD EPYC virtual machine with a load average o
 | Per node | 7.4% of a core, 29.1 MB |
 
 It is correct only without faults: under `crashes.toml` a slightly later commit stalled for good, and restarted nodes
-reported a stale log as current. [Performance](../docs/performance.md) compares the present version with it.
+reported a stale log as current. [Performance](../docs/performance.md) has the present figures.
