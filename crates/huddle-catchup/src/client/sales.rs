@@ -42,6 +42,11 @@ impl SalesClient {
         self.awaited.is_some()
     }
 
+    /// Returns whether [`Self::advance`] drops the checkpoint at `now`, because no member has answered the query for its index.
+    pub fn is_exhausted(&self, now: Instant) -> bool {
+        self.is_fetching() && self.client.is_exhausted(now)
+    }
+
     pub fn set_checkpoint(&mut self, restored: Restored) {
         self.awaited = Some(restored);
     }
