@@ -41,10 +41,26 @@ the payments of its own price codes and the purchases that it held unordered in 
 The device simulation then found a till whose own history showed a skipped sale as timely, before backfill had fetched it and marked it.
 A till now judges skipped sales as its history arrives.
 
+## The seller's clock
+
+The seller has to know the group's clock now, and the blocks that it gets may be old. Bugs 3427 and 3660 were two ways to infer it wrongly.
+
+| Option | Finding |
+| --- | --- |
+| A voter's reading by the ledger alone | The ledger's offset can be 11 s too high (3427). |
+| The blocks of this process alone | A process that has only old blocks, or only a checkpoint, marks nothing (3660). |
+| Blocks alone for voters too | Only argued: it has the second fault, which a voter's offset avoids. |
+| A reading stored with each price code | Only argued: a code can be created before the restarted device has seen a block. |
+| A slow voter stamps its events ahead | Only argued: it changes every run, and a boundary between seconds still triggers the rule. |
+| The voter corrects only its own marks and answers | The marks were right, and the test of 3427 then failed with `lapsed`, because the ledger judges a purchase by its carrier's event. |
+| **The estimate is stored against the wall clock, and a voter also corrects its timestamps** | Both tests pass. |
+
+The correction of timestamps stops at 10 s, since repeated wrong offsets would otherwise misdate the records ever more. The ledger removes a greater lead by itself.
+A wall clock that was set forward between two runs makes the stored estimate too high, so the block that orders the new run's barrier limits it.
+
 ## Limits
 
 - An acceptance is local. Staff must accept on the seller's device to stop its refund.
 - With several voters and the printed code there is no seller, so staff decide.
-- A device that restarts between a checkpoint and its backfill does not judge the skipped sales.
 - A staff device that goes out of range warns of the purchases that were in flight, which others may have served.
 - The customer's wallet shows an ordinary payment, and then the refund.

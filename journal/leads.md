@@ -5,14 +5,12 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 ## Loss or a wrong answer
 
 - With [a change that was undone](returns-on-a-fast-channel.md#why-it-was-undone), one of two phones lacked a pending expense 5 s after a kill. That change may only have redrawn the test.
-- A staff device without a vote that restarted in an idle stall underestimates the group's clock, and may not mark a late sale.
 
 ## Hangs and refusals
 
 - Once, a sole till did not answer a collector for 4 s, just after repeated kills ([the check](promise-check.md)).
 - The first suspended voter to restart in an idle kitty needs 2.5 to 10 s for its first payment. On a crowded channel, killed voters return a quarter later than before deferred suspension.
 - After heavy loss on a crowded channel, turns grow to 1,600 bytes, and recovery takes about 50 s.
-- A pending purchase under a `--with-ledger` code does not give `stay_near_stall`.
 - In 2 of 6 shortened runs of `dishonest`, the group collapsed for 20 s when the double-spenders started, with a p99 of 80 s.
 - Syncs of 200 ms double a quiet group's events. UDP multicast has no filter for other groups' frames, as the emulator has.
 - A purchase that exceeds the customer's funds waits for a silent till instead of being refused.

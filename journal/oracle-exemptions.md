@@ -21,7 +21,7 @@ that record. What a device says can only narrow it.**
 | `settlement` | Every exit status 3, and every refusal of `reissue` | Each reason must name evidence that the files lack. If they hold every payment, the takings must be exact. |
 | `late_sales` | Lateness was not checked | True time decides, unless a clock stepped or a store was lost |
 | `debts` | Each view with a provisional or undetermined entry | After the healing, only with a store loss, or a group that the device does not hold |
-| `receipts` | Also any error in listing them | Only a disk's fault. The exemption for another device's request rests on the frames, and now also covers a retired device that runs again and signs (seed 510012916). |
+| `receipts` | Also any error in listing them | Only a disk's fault. The exemption for another device's request rests on the frames. It briefly also covered a retired device that runs again and signs, which is [bug 3662](bugs/bug-3662-retired-device-signs-a-purchase.md). |
 
 ## Counts
 

@@ -33,7 +33,7 @@ The review was by reading; no test was run. No CI script or seeded bug changed. 
 | `till_of_two_failover_stalls_invites_the_staff_to_both` | Replaced | It ran one seed, which later changes could redraw. It is now a directed scenario. |
 | Required counts in `seeds.rs` | Stricter | Five more, and a subset in place of one. |
 | Oracle `convergence` | Stricter, after repairs | Two exemptions had widened, for copies on customers or leavers and for plain deletions. `cb091cc1` narrowed both. |
-| Oracle `receipts` | **One exemption is wider** | It now covers a retired device that runs again and signs (seed 510012916). It first covered any change of device. An error in listing receipts is no longer exempt. |
+| Oracle `receipts` | **One exemption is wider** | It now covers a retired device that runs again and signs (seed 510012916). It first covered any change of device, and the fix of [bug 3662](bugs/bug-3662-retired-device-signs-a-purchase.md) has since removed it. An error in listing receipts is no longer exempt. |
 | Oracles `settlement`, `debts` and `finality` | Stricter | They only gained checks. |
 | Browser: late sales and interrupted orders | Stricter | A real lookup replaces a stub, with at most three setups. |
 | Browser: `demo.test.js` | Accepted | It repeats its setup after a suspension. Its assertions are unchanged. |

@@ -8,4 +8,6 @@
 - **Cost.** After a restart, a restore or a join, an unused id gets no answer until the node has caught up.
 - **Limit.** A node that runs out of range remains current, and cannot know what a second device of its key pays meanwhile. Nor can the device that created a key know that a later one
   has paid at a visited stall; repeating the id there does not pay again.
-- **Test.** The device simulation's `finality` oracle looks up each applied id on every store that does not know it.
+- **Not built.** A barrier, or a poll of the visited stall, before each `false` would close both cases. The command line looks an id up in every group of the node, so each `--id` would then
+  wait up to 3 s and add entries to all of them, unless the route got a new parameter.
+- **Test.** `member_out_of_range_denies_no_id_…` and `visitor_denies_no_id_…` show the limit, and are expected to fail. The device simulation's `finality` oracle looks up each applied id on every store that does not know it.

@@ -90,7 +90,7 @@ fn observe_group(world: &mut World, device: DeviceId, status: &Status) {
     }
     oracles::accusations::check_status(world, device, group, status);
     crate::storage_workload::oracles::observe_stall(world, device, group, status);
-    oracles::late_marks::record_status(world, device, group, status);
+    oracles::late_marks::observe_sales(world, device, group);
     observe_entries(world, device, group);
     for index in 0..world.history.submissions.len() {
         let submission = &world.history.submissions[index];

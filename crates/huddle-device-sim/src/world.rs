@@ -56,6 +56,8 @@ pub struct SimulatedDevice {
     pub quota_bytes: u64,
     /// Whether its user has started to retire it.
     pub is_retired: bool,
+    /// How far its wall clock was ahead of the true time at its last start.
+    pub clock_offset_ms: i64,
 }
 
 /// What the users know of a group.
@@ -247,6 +249,7 @@ impl World {
             node: None,
             quota_bytes: NodeConfig::DEFAULT_QUOTA_BYTES,
             is_retired: false,
+            clock_offset_ms: 0,
         });
         self.scheduler.add_device()
     }
@@ -268,6 +271,8 @@ impl World {
             clock_offset_ms: self.rng.random_range(-2000..2000),
         });
         self.history.clock_offsets_ms.push((self.devices[device].owner, environment.clock_offset_ms));
+        let clock_step_ms = environment.clock_offset_ms - self.devices[device].clock_offset_ms;
+        self.devices[device].clock_offset_ms = environment.clock_offset_ms;
         let directory = self.devices[device].directory.clone();
         let config =
             NodeConfig { quota_bytes: self.devices[device].quota_bytes, ..disk::build_node_config(&directory) };
@@ -277,6 +282,7 @@ impl World {
         let opened = result.unwrap_or_else(|error| panic!("device{device} does not open: {error}"));
         self.scheduler.update_process(device, |process, _| process.device = Some(opened.clone()));
         self.devices[device].node = Some(Node::from_device(opened));
+        crate::oracles::late_marks::record_restart(self, device, clock_step_ms);
     }
 
     /// Kills the process of `device`, if it is on.

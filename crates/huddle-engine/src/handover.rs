@@ -25,6 +25,8 @@ const HANDOVER_TIME: Duration = Duration::from_secs(2);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a voter postpones its sleep after the group has closed. The others may lack the closing events.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
+/// How long a stall's staff device stays for its backfill, which starts 4 s after a checkpoint.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_EXTENSION: Duration = Duration::from_secs(60);
 /// A group lives for hours, so one that has had no block for this long is presumed to be abandoned.
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -32,6 +34,7 @@ const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 #[derive(Default)]
 pub(crate) struct Handover {
     extension_deadline: Option<Instant>,
+    backfill_deadline: Option<Instant>,
     deadline: Option<Instant>,
     closing_deadline: Option<Instant>,
     /// Whether a leave has cancelled a join, which may have interrupted the [`HANDOVER_TIME`] of an earlier leave.
@@ -78,6 +81,12 @@ impl Handover {
     /// holds the events by certifying a checkpoint without this node, and the records by no longer asking.
     /// `served_at` is when this node last answered a request.
     pub fn check_extension(&mut self, context: &mut Context, served_at: Option<Instant>) -> bool {
+        if context.node().awaits_stall_records() {
+            let deadline = *self.backfill_deadline.get_or_insert(context.now + BACKFILL_TIMEOUT);
+            if !context.check_timer(deadline) {
+                return true;
+            }
+        }
         let (roster, certified) = (context.ledger.roster(), context.store.get_certified_state());
         // This node may also lack own records, which it cannot fetch later.
         let has_history = context.local.missed_ranges.is_empty();

@@ -20,6 +20,8 @@ use huddle_store::{Direction, Result as StoreResult, Store, Table, subtract_rang
 use huddle_types::{Event, Instant, Item, LogRecord, Operation, Position, Price, TimestampMs};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::WallClock;
+use crate::clock_estimate::ClockEstimate;
 use crate::node_view::NodeView;
 use crate::{Barrier, RepeatedSale};
 
@@ -27,6 +29,10 @@ const LATE_SALES: Table<Position, State> = Table::new("engine.late_sales");
 /// The position and deadline of each sale that no finished commit had shown at the start of the last one. After a crash,
 /// staff have seen such a sale for a moment at most, so the next run judges it again.
 const UNSHOWN_SALES: Table<(), (Vec<SaleDeadline>, Option<ClockReading>)> = Table::new("engine.unshown_sales");
+/// The sales that were [`State::Interrupted`] when staff accepted them.
+const INTERRUPTED_SALES: Table<Position, ()> = Table::new("engine.interrupted_sales");
+/// The ranges of [`LateSales::skipped_ranges`].
+const SKIPPED_RANGES: Table<(), Vec<Range<Position>>> = Table::new("engine.unjudged_ranges");
 /// The references of the price codes that this device has created.
 const OWN_PRICE_REFERENCES: Table<String, ()> = Table::new("engine.own_price_references");
 
@@ -56,11 +62,6 @@ impl ClockReading {
     fn extrapolate(self, now_ms: TimestampMs) -> Option<i64> {
         Some(self.clock_s.saturating_add((now_ms.checked_sub(self.wall_time_ms)? / 1000).cast_signed()))
     }
-}
-
-/// Returns the group's clock at `now`, if it read `clock_s` at `time`.
-fn extrapolate_clock_s((clock_s, time): (u32, Instant), now: Instant) -> i64 {
-    i64::from(clock_s) + (now - time).as_secs().cast_signed()
 }
 
 /// Returns the memo and the deadline of the purchase in `record`.
@@ -118,12 +119,12 @@ pub(crate) struct Role {
 }
 
 impl Role {
-    pub fn new(node: NodeView) -> Self {
+    pub fn new(node: NodeView, clock: &ClockEstimate) -> Self {
         Self {
             is_sole_till: node.is_sole_voter(),
             is_payee: node.own_account == node.ledger.genesis().get_takings_account(),
             is_restored: node.status.is_restored,
-            voter_clock_s: node.read_voter_clock_s(),
+            voter_clock_s: clock.read_voter_clock_s(node),
             block_clock_s: node.ledger.get_block_clock_s(),
             wall_time_ms: node.get_wall_time_ms(),
         }
@@ -138,14 +139,15 @@ pub(crate) struct LateSales {
     awaited_deadlines: BTreeSet<u32>,
     /// What checkpoints have skipped and backfill has yet to fetch, each with [`UnshownSale::was_current`].
     skipped_ranges: Vec<(Range<Position>, bool)>,
+    /// The value of [`SKIPPED_RANGES`].
+    stored_ranges: Vec<Range<Position>>,
     unshown_sales: Vec<UnshownSale>,
     /// How many of those the running commit holds.
     staged_count: usize,
     has_unshown_row: bool,
     /// The reading that the earlier run stored with its unshown sales.
     stored_reading: Option<ClockReading>,
-    /// The block whose clock gives the latest reading of the present time, and when this device executed it.
-    reference_block: Option<(u32, Instant)>,
+    pub clock: ClockEstimate,
     /// The references of the latest price codes of this process, and when it created each.
     recent_prices: VecDeque<(String, Instant)>,
     /// When each [`State::RefundAt`] is due.
@@ -158,7 +160,7 @@ pub(crate) struct LateSales {
 }
 
 impl LateSales {
-    pub fn load(store: &Store) -> StoreResult<Self> {
+    pub fn load(store: &Store, wall_clock: WallClock) -> StoreResult<Self> {
         let states = store.read_rows(&LATE_SALES, .., Direction::Ascending, usize::MAX)?.into_iter().collect();
         let stored_sales = store.get_row(&UNSHOWN_SALES, &())?;
         let load_sale = |&(position, deadline_s)| UnshownSale {
@@ -172,7 +174,19 @@ impl LateSales {
         };
         let unshown_sales = stored_sales.iter().flat_map(|(sales, _)| sales).map(load_sale).collect();
         let (has_unshown_row, stored_reading) = (stored_sales.is_some(), stored_sales.and_then(|(_, reading)| reading));
-        Ok(Self { states, unshown_sales, has_unshown_row, stored_reading, ..Self::default() })
+        let stored_ranges = store.get_row(&SKIPPED_RANGES, &())?.unwrap_or_default();
+        let skipped_ranges = stored_ranges.iter().map(|range| (range.clone(), false)).collect();
+        let clock = ClockEstimate::load(store, wall_clock)?;
+        Ok(Self {
+            states,
+            skipped_ranges,
+            stored_ranges,
+            unshown_sales,
+            has_unshown_row,
+            stored_reading,
+            clock,
+            ..Self::default()
+        })
     }
 
     /// Makes this device the seller of the order with this `price`, from the next commit on.
@@ -254,16 +268,12 @@ impl LateSales {
         Ok(())
     }
 
-    /// Notes that the group's clock read at least `clock_s` at `now`.
-    pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
-        if self.estimate_clock_s(now) < Some(clock_s.into()) {
-            self.reference_block = Some((clock_s, now));
+    fn save_skipped_ranges(&mut self, store: &mut Store) {
+        let ranges = Vec::from_iter(self.skipped_ranges.iter().map(|(range, _)| range.clone()));
+        if ranges != self.stored_ranges {
+            store.put_row(&SKIPPED_RANGES, &(), &ranges);
+            self.stored_ranges = ranges;
         }
-    }
-
-    /// Returns the least reading that the group's clock can have, by the blocks that this process has executed.
-    pub fn estimate_clock_s(&self, now: Instant) -> Option<i64> {
-        self.reference_block.map(|block| extrapolate_clock_s(block, now))
     }
 
     /// Lowers the estimate, because the group's clock loses time if a sole voter restarts with a corrected clock. The last block
@@ -273,10 +283,8 @@ impl LateSales {
             let is_new = sale.time_ms.is_some_and(|time_ms| time_ms.abs_diff(role.wall_time_ms) <= CLOCK_ERROR_MS);
             sale.price_created_at.max(is_new.then(|| now.saturating_sub(Duration::from_millis(CLOCK_ERROR_MS))))
         };
-        if let Some(time) = self.unshown_sales.iter().filter_map(find_earliest_time).max()
-            && self.estimate_clock_s(now) > Some(extrapolate_clock_s((role.block_clock_s, time), now) + 1)
-        {
-            self.reference_block = Some((role.block_clock_s, time));
+        if let Some(time) = self.unshown_sales.iter().filter_map(find_earliest_time).max() {
+            self.clock.limit_by_block(now, role.block_clock_s, time);
         }
     }
 
@@ -288,6 +296,7 @@ impl LateSales {
     /// Judges the sales that the starting commit holds. If it fails or does not show them, the next one judges them again.
     pub fn stage_commit(&mut self, now: Instant, role: Role, store: &mut Store) -> StoreResult<()> {
         self.scan_fetched_records(store, role.is_payee)?;
+        self.save_skipped_ranges(store);
         if !self.has_unshown_row && self.unshown_sales.is_empty() {
             return Ok(());
         }
@@ -310,8 +319,8 @@ impl LateSales {
         // Without a vote, only the wall clock tells a device for how long it was stopped.
         let continued_clock_s = self.stored_reading.and_then(|reading| reading.extrapolate(role.wall_time_ms));
         let earlier_run_clock_s = role.voter_clock_s.or(continued_clock_s
-            .map(|clock_s| self.estimate_clock_s(now).map_or(clock_s, |estimate_s| estimate_s.max(clock_s))));
-        (role.voter_clock_s.or_else(|| self.estimate_clock_s(now)), earlier_run_clock_s)
+            .map(|clock_s| self.clock.get_clock_s(now).map_or(clock_s, |estimate_s| estimate_s.max(clock_s))));
+        (role.voter_clock_s.or_else(|| self.clock.get_clock_s(now)), earlier_run_clock_s)
     }
 
     fn judge_staged_sales(&mut self, now: Instant, role: Role, store: &mut Store) {
@@ -359,6 +368,12 @@ impl LateSales {
         self.states.get(&position).is_some_and(|state| *state != State::Accepted)
     }
 
+    /// Returns whether the sale at `position` is [`State::Interrupted`], or was before its acceptance.
+    pub fn is_interrupted(&self, store: &Store, position: Position) -> bool {
+        self.states.get(&position) == Some(&State::Interrupted)
+            || matches!(store.get_row(&INTERRUPTED_SALES, &position), Ok(Some(())))
+    }
+
     /// Returns `None` unless the sale at `position` is late or a second charge.
     pub fn get_state(&self, position: Position) -> Option<State> {
         match (self.states.get(&position), self.repeated_sales.get(&position)) {
@@ -400,7 +415,9 @@ impl LateSales {
     pub fn set_state(&mut self, store: &mut Store, position: Position, state: State) {
         self.retry_at = Instant::default();
         store.put_row(&LATE_SALES, &position, &state);
-        self.states.insert(position, state);
+        if self.states.insert(position, state) == Some(State::Interrupted) {
+            store.put_row(&INTERRUPTED_SALES, &position, &());
+        }
     }
 
     /// Leaves every late sale to the staff, because another store may hold an acceptance, or this device can submit nothing more.

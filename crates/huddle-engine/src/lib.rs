@@ -12,6 +12,7 @@ mod carry;
 mod chain_wait;
 mod clock;
 mod clock_correction;
+mod clock_estimate;
 mod commit_pipeline;
 mod config;
 mod context;

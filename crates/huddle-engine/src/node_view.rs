@@ -46,6 +46,8 @@ pub(crate) struct NodeStatus {
     pub needs_blocks: bool,
     /// The length of the log that is durable and visible to clients.
     pub reported_length: Position,
+    /// By how much this voter's reading by the ledger may lead the group's clock.
+    pub clock_excess_s: i64,
 }
 
 /// The time, the replica and this node's identity during one call.
@@ -95,6 +97,20 @@ impl<'a> NodeView<'a> {
             self.ledger.get_voter_clock_s(account, self.get_wall_time_ms())
                 - i64::from(self.ledger.get_block_clock_s()),
         )
+    }
+
+    /// Returns the group's clock that this voter tells a customer, if it can order a purchase.
+    pub fn read_announced_clock_s(&self) -> Option<i64> {
+        let lead_s = self.get_clock_lead_s()?.saturating_sub(self.status.clock_excess_s);
+        Some(i64::from(self.ledger.get_block_clock_s()) + lead_s.max(0))
+    }
+
+    /// Returns whether this is a staff device that awaits backfill, so that its statement may lack sales.
+    pub fn awaits_stall_records(&self) -> bool {
+        self.ledger.genesis().get_takings_account().is_some()
+            && !self.is_customer()
+            && !self.store.get_log_gaps().is_empty()
+            && !self.store.are_foreign_records_discarded()
     }
 
     /// Returns whether the roster and its pending additions hold no key but the own one.

@@ -220,7 +220,7 @@ impl PurchaseClock {
 }
 
 fn build_clock_reply(node: NodeView, salt: [u8; 4]) -> Option<ClockReply> {
-    let clock_s = i64::from(node.ledger.get_block_clock_s()) + node.get_clock_lead_s()?.max(0);
+    let clock_s = node.read_announced_clock_s()?;
     Some(ClockReply { salt, clock_s: clock_s.try_into().ok()?, quorum: node.ledger.roster().get_quorum() as u8 })
 }
 

@@ -443,6 +443,27 @@ impl Customer {
         })
     }
 
+    /// Withdraws the unsigned purchases at all stalls. The device to which the data moves would have no receipt of one that
+    /// this device signed later.
+    pub fn withdraw_unsigned_purchases(&self, context: &Context) -> Result<()> {
+        let state = self.state.lock();
+        let (tables, now_ms) = (context.store.lock_tables(), context.read_wall_clock());
+        let list_rows = |group_id| {
+            let records = tables.customer.get_purchases(group_id).iter_unsigned();
+            records.map(move |record| Row::Purchase(group_id, Box::new(record.withdraw(Rejection::Lapsed, now_ms))))
+        };
+        let rows = Vec::from_iter(tables.customer.iter_pending_stalls().flat_map(list_rows));
+        drop(tables);
+        if rows.is_empty() {
+            return Ok(());
+        }
+        context.store.commit_rows(&rows)?;
+        drop(state);
+        self.advance_exchanges(context, |_, _| true);
+        self.changes.send_replace(());
+        Ok(())
+    }
+
     /// Returns the queries on the visited stall `group_id`.
     pub fn read_visit<T>(
         &self,

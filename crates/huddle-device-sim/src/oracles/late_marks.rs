@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use huddle_engine::{EntryView, Request, Status};
+use huddle_engine::{Engine, EntryView, PageQuery, PurchaseState, Request};
 use huddle_types::Instant;
 
 use crate::world::{DeviceId, GroupIndex, UserId, World};
@@ -20,15 +20,16 @@ pub struct PricedSale {
     submission_index: usize,
     /// `None` until the customer's device has accepted the purchase at this stall.
     deadline: Option<Instant>,
-    /// The seller's log length when it was last observed well before the deadline, and first observed well after it.
-    timely_length: u64,
-    overdue_length: Option<u64>,
+    /// Whether the seller showed the sale well before the deadline.
+    is_timely: bool,
+    /// Whether it did not show it yet when it was first observed well after the deadline.
+    is_overdue: Option<bool>,
 }
 
 /// Records that the next submission pays a price code of `seller` in `group`.
 pub fn record_price_code(world: &mut World, seller: DeviceId, group: GroupIndex) {
     let submission_index = world.history.submissions.len();
-    let sale = PricedSale { seller, group, submission_index, deadline: None, timely_length: 0, overdue_length: None };
+    let sale = PricedSale { seller, group, submission_index, deadline: None, is_timely: false, is_overdue: None };
     world.history.priced_sales.push(sale);
 }
 
@@ -50,14 +51,47 @@ fn measure_clock_skew(world: &World, group: GroupIndex) -> Duration {
     Duration::from_millis(offsets.clone().max().unwrap_or(0).abs_diff(offsets.min().unwrap_or(0)))
 }
 
-pub fn record_status(world: &mut World, device: DeviceId, group: GroupIndex, status: &Status) {
+/// Moves the deadline of each purchase that `device` has restarted with unsigned, and with a wall clock that is `step_ms` ahead of
+/// its earlier one. Only that clock tells the new process how much of the timeout is left.
+pub fn record_restart(world: &mut World, device: DeviceId, step_ms: i64) {
+    for index in 0..world.history.priced_sales.len() {
+        let sale = &world.history.priced_sales[index];
+        let (submission, group_id) = (&world.history.submissions[sale.submission_index], world.groups[sale.group].id);
+        let Some(deadline) = sale.deadline.filter(|_| submission.device == device) else { continue };
+        let page = world.query_node(device, |node| node.list_purchases(Some(group_id), u64::MAX, PageQuery::MAX_LIMIT));
+        let mut purchases = page.and_then(Result::ok).into_iter().flat_map(|page| page.purchases);
+        if purchases.any(|view| view.id == submission.id && view.state == PurchaseState::Waiting) {
+            let step = Duration::from_millis(step_ms.unsigned_abs());
+            let deadline = if step_ms > 0 { deadline.saturating_sub(step) } else { deadline + step };
+            world.history.priced_sales[index].deadline = Some(deadline);
+        }
+    }
+}
+
+/// Returns whether the seller's log or own history has `sale`. Its log length also counts the entries that await backfill.
+fn is_sale_shown(world: &World, sale: &PricedSale) -> bool {
+    let id = world.history.submissions[sale.submission_index].id.as_str();
+    let has_sale = |engine: &Engine, cursor| {
+        let query = PageQuery { cursor, limit: 1, is_descending: false };
+        let pages = [engine.read_log(query), engine.read_history(query)].into_iter().flatten();
+        pages.flat_map(|page| page.entries).any(|entry| entry.reference == id && entry.order_number.is_some())
+    };
+    let search_log =
+        |engine: &Engine, _| Ok((0..engine.get_log_head().length).rev().any(|each| has_sale(engine, each)));
+    world.query_group(sale.seller, sale.group, |group| group.read(search_log)) == Some(true)
+}
+
+/// Records which payments of its price codes `device` shows now.
+pub fn observe_sales(world: &mut World, device: DeviceId, group: GroupIndex) {
     let (now, skew) = (world.scheduler.get_time(), measure_clock_skew(world, group));
-    for sale in world.history.priced_sales.iter_mut().filter(|sale| (sale.seller, sale.group) == (device, group)) {
-        let Some(deadline) = sale.deadline else { continue };
+    for index in 0..world.history.priced_sales.len() {
+        let sale = &world.history.priced_sales[index];
+        let is_open = (sale.seller, sale.group) == (device, group) && !sale.is_timely && sale.is_overdue.is_none();
+        let Some(deadline) = sale.deadline.filter(|_| is_open) else { continue };
         if now + skew + READING_ERROR < deadline {
-            sale.timely_length = status.log_head.length;
+            world.history.priced_sales[index].is_timely = is_sale_shown(world, sale);
         } else if now > deadline + MAX_CLOCK_SKEW + READING_ERROR {
-            sale.overdue_length.get_or_insert(status.log_head.length);
+            world.history.priced_sales[index].is_overdue = Some(!is_sale_shown(world, sale));
         }
     }
 }
@@ -75,8 +109,8 @@ pub fn check_entry(world: &mut World, device: DeviceId, group: GroupIndex, entry
     let is_exempt = submission.has_lost_store
         || world.groups[group].store_facts.is_affected(world.devices[device].owner)
         || history.stepped_users.iter().any(|&user| user == submission.user || world.users[user].vendor == vendor);
-    let is_overdue = sale.overdue_length.is_some_and(|length| entry.position >= length);
-    if is_exempt || !is_overdue && entry.position >= sale.timely_length {
+    let is_overdue = sale.is_overdue == Some(true);
+    if is_exempt || !is_overdue && !sale.is_timely {
         return;
     }
     world.count(if is_overdue { "checked.late_mark.overdue" } else { "checked.late_mark.timely" });

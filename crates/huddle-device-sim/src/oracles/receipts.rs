@@ -43,12 +43,9 @@ pub fn check_answer(world: &mut World, device: DeviceId, group: GroupIndex, view
         let request = (group_id, view.id.to_string());
         let is_foreign = !list_held_requests(world, device).contains(&request)
             && world.history.sent_requests.held_requests.values().any(|held| held.contains(&request));
-        // A backup from before the signing has the id on another device without a second call. So does a move, if the retired
-        // device runs again and signs it.
-        let has_changed_device = |each: &Submission| {
-            let has_moved = each.device != device && world.devices[each.device].is_retired;
-            each.id == view.id && (each.has_other_sender || each.has_lost_device || has_moved)
-        };
+        // A backup from before the signing has the id on another device without a second call.
+        let has_changed_device =
+            |each: &Submission| each.id == view.id && (each.has_other_sender || each.has_lost_device);
         if is_foreign && world.history.submissions.iter().any(has_changed_device) {
             return world.count("answer.without_own_request");
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use huddle_engine::{LateSaleView, Request};
-use huddle_node::PurchaseOptions;
+use huddle_engine::{LateSaleView, Request, ScannedCode};
+use huddle_node::{Group, PurchaseOptions};
 
 use super::shop::{NEW_ID, STALL, STANDBY, Shop, TILL};
 use crate::disk_fault::DiskFault;
@@ -80,8 +80,8 @@ fn seller_neither_dissolves_nor_leaves_before_it_has_displayed_a_late_sale() {
     let mut shop = Shop::open(2, &[5000]);
     shop.sell_during_outage("late", 30);
     let device = shop.world.users[STANDBY].device;
-    let dissolve = |group: &huddle_node::Group| group.submit("close".parse().unwrap(), Request::Dissolve {}).map(drop);
-    for call in [dissolve, huddle_node::Group::leave] {
+    let dissolve = |group: &Group| group.submit("close".parse().unwrap(), Request::Dissolve {}).map(drop);
+    for call in [dissolve, Group::leave] {
         let error = shop.world.call_group(device, "end", STALL, call).unwrap().unwrap_err();
         assert_eq!(error.get_code(), "late_sale_undisplayed");
     }
@@ -111,4 +111,64 @@ fn sale_is_late_exactly_if_its_sync_outlasts_its_deadline() {
             "{sync_delay_s} s"
         );
     }
+}
+
+/// Bug 3660. The standby learns of the sale only from old blocks or a checkpoint, and has no other block in that run.
+#[test]
+fn standby_that_restarts_out_of_range_marks_a_late_sale() {
+    for (is_restart_before_code, is_dissolved) in [(true, false), (true, true), (false, true)] {
+        let mut shop = Shop::open(2, &[5000]);
+        shop.advance_seconds(100);
+        shop.world.set_partition(&[STANDBY], Some(1));
+        if is_restart_before_code {
+            shop.world.restart_device(STANDBY);
+        }
+        let view = shop.world.run_on_group(STANDBY, STALL, |group| group.create_order_code(PRICE, false));
+        let code = ScannedCode::parse(&view.code).unwrap();
+        assert_eq!(shop.buy(&code, "late", PRICE, PurchaseOptions { timeout_s: Some(20), ..NEW_ID }), "applied");
+        if is_dissolved {
+            shop.world.submit_request(TILL, STALL, "close", Request::Dissolve {});
+        }
+        shop.advance_seconds(30);
+        if !is_restart_before_code {
+            shop.world.restart_device(STANDBY);
+        }
+        shop.world.set_partition(&[STANDBY], None);
+        shop.advance_seconds(30);
+        let sale_count = shop.list_flagged_sales(STANDBY).len();
+        assert_eq!(sale_count, 1, "is_restart_before_code {is_restart_before_code}, is_dissolved {is_dissolved}");
+    }
+}
+
+/// The stored estimate of the group's clock counts the step as time for which the standby was off.
+#[test]
+fn standby_that_restarts_with_a_later_wall_clock_marks_no_timely_sale() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.set_clock_offset(TILL, -500_000);
+    shop.set_clock_offset(STANDBY, -500_000);
+    shop.advance_seconds(3);
+    shop.create_price_code(STANDBY, 1);
+    shop.world.restart_device(STANDBY);
+    shop.advance_seconds(3);
+    let code = shop.create_price_code(STANDBY, PRICE);
+    shop.advance_seconds(100);
+    assert_eq!(shop.buy(&code, "timely", PRICE, NEW_ID), "applied");
+    shop.advance_seconds(3);
+    assert_eq!(shop.list_flagged_sales(STANDBY), []);
+}
+
+/// Bug 3661.
+#[test]
+fn standby_that_restarts_between_a_checkpoint_and_its_backfill_marks_a_late_sale() {
+    let mut shop = Shop::open(2, &[5000]);
+    let code = shop.create_price_code(STANDBY, PRICE);
+    shop.world.set_partition(&[STANDBY], Some(1));
+    assert_eq!(shop.buy(&code, "late", PRICE, PurchaseOptions { timeout_s: Some(20), ..NEW_ID }), "applied");
+    (0..300).for_each(|_| shop.make_stall_present());
+    shop.world.set_partition(&[STANDBY], None);
+    shop.world
+        .expect_within_timeout(|world| world.run_on_group(STANDBY, STALL, Group::get_status).missing_entry_count > 0);
+    shop.world.restart_device(STANDBY);
+    shop.advance_seconds(30);
+    assert_eq!(shop.list_flagged_sales(STANDBY).len(), 1);
 }

@@ -5,6 +5,7 @@ mod blocking_calls;
 mod crashes;
 mod deletions;
 mod forks;
+mod former_staff;
 mod idle_customers;
 mod kitties;
 mod late_sales;
@@ -14,11 +15,13 @@ mod purchases;
 mod refreshes;
 mod renewals;
 mod rosters;
+mod second_devices;
 mod second_failovers;
 mod shop;
 mod stalls;
 mod statuses;
 mod streams;
+mod summaries;
 
 use std::time::Duration;
 

@@ -51,9 +51,8 @@ fn balance_is_current_after_a_wake_however_many_stalls_of_the_vendor_were_visite
     }
 }
 
-/// The ledger takes a voter's last event before an idle period of about 10 s for a slow clock, and sets that clock ahead.
+/// Bug 3427. The ledger takes a voter's last event before an idle period of about 10 s for a slow clock, and sets that clock ahead.
 #[test]
-#[should_panic(expected = "bug 3427")]
 fn voter_marks_no_timely_sale_as_late_after_an_idle_period() {
     for (seed, idle_s) in (0..8).flat_map(|seed| [8, 9, 10].map(|idle_s| (seed, idle_s))) {
         let mut shop = Shop::open_with_radio(seed, RadioConfig { loss: 0.0, ..RadioConfig::default() }, 4, &[5000]);

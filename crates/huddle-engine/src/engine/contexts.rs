@@ -83,6 +83,7 @@ impl Engine {
             is_replaced: self.signer.is_replaced(),
             needs_blocks: self.order.needs_blocks,
             reported_length: self.report.head.length,
+            clock_excess_s: self.late_sales.clock.get_voter_excess_s(),
         }
     }
 

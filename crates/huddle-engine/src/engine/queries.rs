@@ -247,6 +247,11 @@ impl Engine {
         self.reader().list_pending_submissions()
     }
 
+    /// Returns the purchases among [`Self::list_pending_submissions`], unless this engine has halted or is an archive.
+    pub fn list_pending_purchases(&self) -> Vec<crate::PurchaseView> {
+        self.reader().list_pending_purchases()
+    }
+
     /// Returns the [withdrawn](SubmissionView::is_withdrawn) submissions, oldest first.
     pub fn list_withdrawn_submissions(&self) -> Result<Vec<SubmissionView>> {
         self.reader().list_withdrawn_submissions()

@@ -284,7 +284,7 @@ impl Engine {
             ticket_blocks: Default::default(),
             block_list_sync: Default::default(),
             replication: LogReplication::load(&store)?,
-            late_sales: LateSales::load(&store)?,
+            late_sales: LateSales::load(&store, WallClock { read_at: now, unix_time_ms })?,
             till: Till::new(&local.group_key, medium),
             pending_pool: PendingPool::load(&store)?,
             dormancy: Default::default(),

@@ -104,6 +104,7 @@ impl Membership {
             && !self.is_refresh_unattested(node)
             && is_log_reported(node)
             && node.local.missed_ranges.is_empty()
+            && !node.awaits_stall_records()
             && !is_return_pending;
         if (is_complete || context.check_timer(self.refresh_deadline)) && self.refresh_deadline.take().is_some() {
             context.push_effect(Effect::StatusChanged);

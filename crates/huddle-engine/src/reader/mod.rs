@@ -7,6 +7,7 @@ mod log;
 pub(crate) mod lost_stores;
 pub(crate) mod orders;
 pub(crate) mod payment_requests;
+mod purchases;
 pub(crate) mod sales;
 mod submissions;
 

@@ -86,7 +86,7 @@ impl GroupReader<'_> {
             is_accepted: state == State::Accepted,
             is_refund_automatic: matches!(state, State::Undisplayed | State::RefundAt(_)),
             refund_at_ms: if let State::RefundAt(time_ms) = state { Some(time_ms) } else { None },
-            is_interrupted: state == State::Interrupted,
+            is_interrupted: self.late_sales.is_interrupted(self.node.store, position),
             is_refund_submitted: state == State::Manual && self.is_late_refund_submitted(position),
         })
     }

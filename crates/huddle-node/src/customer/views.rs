@@ -423,8 +423,8 @@ pub(crate) fn list_purchases(
     Ok(page)
 }
 
-/// Returns the device's money and what its user should do next.
-pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
+/// Returns the device's money and what its user should do next. `member_purchases` are pending at the stalls that it has joined.
+pub(crate) fn build_summary(context: &Context, member_purchases: Vec<PurchaseView>) -> Result<CustomerSummary> {
     context.tickets.check_available()?;
     let tickets = context.tickets.list_tickets();
     let tables = context.store.lock_tables();
@@ -436,7 +436,8 @@ pub(crate) fn build_summary(context: &Context) -> Result<CustomerSummary> {
             (record.sequence, visit.state, build_purchase_view(&tables.customer, group_id, visit, record))
         }));
     }
-    open_purchases.sort_by_key(|(sequence, ..)| *sequence);
+    open_purchases.extend(member_purchases.into_iter().map(|view| (0, VisitState::Open, view)));
+    open_purchases.sort_by_key(|(sequence, _, view)| (*sequence, view.unix_time_ms));
     let mut sums = BTreeMap::<_, (Amount, Amount, Amount)>::new();
     for held in &tickets {
         let currency = &held.bearer.ticket.currency;

@@ -51,7 +51,7 @@ impl Node {
     ///
     /// It blocks for up to 5 s while each group's other voters answer, and wakes a group that retains its vote. If one might
     /// not recover without them, it fails with `voters_unavailable` and retires nothing. It fails with `halted`
-    /// instead if a storage fault keeps it from asking.
+    /// instead if a storage fault keeps it from asking. Otherwise it withdraws the unsigned purchases at visited stalls.
     /// The device then signs no challenge and no blocks, until its data directory moves back.
     pub fn retire_device(&self) -> Result<()> {
         let groups = self.list_groups();
@@ -72,6 +72,7 @@ impl Node {
         let is_moved =
             |(group, result): &(&Group, &Result<()>)| result.is_ok() && group.read(can_move).unwrap_or(false);
         let moved_ids = Vec::from_iter(groups.iter().zip(&results).filter(is_moved).map(|(group, _)| group.get_id()));
+        self.device.context.customer.withdraw_unsigned_purchases(&self.device.context)?;
         self.device.context.store.record_retirement(moved_ids)?;
         let retire_group =
             |(group, result): (&Group, Result<()>)| result.and_then(|()| group.update(Engine::retire_store));

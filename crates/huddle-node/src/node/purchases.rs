@@ -126,7 +126,9 @@ impl Node {
 
     /// Returns the value on this device's tickets, and what its user should do next.
     pub fn get_customer_summary(&self) -> Result<CustomerSummary> {
-        build_summary(&self.device.context)
+        let list_purchases = |group: &Group| group.read(|engine, _| Ok(engine.list_pending_purchases()));
+        let member_purchases = self.list_groups().iter().flat_map(list_purchases).flatten().collect();
+        build_summary(&self.device.context, member_purchases)
     }
 
     /// Reads up to `limit` purchases, newest first, at the visited stall `group_id` or else at all of them. `cursor` is

@@ -268,6 +268,7 @@ fn sale_whose_display_a_crash_interrupts_is_marked_as_such_only_if_it_was_stored
         stall.network.run_for(Duration::from_secs(10));
         assert_eq!(stall.get_late_lunch(0).is_interrupted, is_timely);
         assert_eq!(stall.is_refunded_after_delay(), !is_timely);
+        assert!(!is_timely || stall.accept_lunch(0).unwrap().late_sale.unwrap().is_interrupted, "bug 3666");
     }
 }
 
