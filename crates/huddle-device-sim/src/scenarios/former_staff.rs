@@ -52,3 +52,21 @@ fn wiped_till_gets_the_log_of_its_closed_stall_from_the_standby_over_a_lossy_rad
         assert!(is_closed, "seed {seed}");
     }
 }
+
+/// Bug 3624.
+#[test]
+fn leaver_that_wakes_out_of_range_during_an_earlier_fetch_is_not_current() {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.world.run_on_group(STANDBY, STALL, Group::leave);
+    shop.advance_seconds(90);
+    (0..SALE_COUNT).for_each(|_| shop.make_stall_present());
+    shop.world.run_on_group(STANDBY, STALL, Group::wake);
+    shop.world.expect_within_timeout(|world| world.run_on_group(STANDBY, STALL, Group::get_status).is_current);
+    assert!(shop.world.run_on_group(STANDBY, STALL, Group::get_balance).is_refreshing);
+    for partition in [Some(1), None] {
+        shop.world.set_partition(&[STANDBY], partition);
+        shop.world.run_on_group(STANDBY, STALL, Group::wake);
+        shop.advance_seconds(5);
+        assert_eq!(shop.world.run_on_group(STANDBY, STALL, Group::get_status).is_current, partition.is_none());
+    }
+}

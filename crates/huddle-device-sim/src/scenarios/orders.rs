@@ -185,8 +185,14 @@ fn order_whose_till_crashes_at_any_sync_is_charged_once_or_reported() {
 impl Shop {
     /// Leaves the purchase `"first"` unanswered, while the till has stored it and is out of range.
     fn open_with_stored_purchase() -> Self {
+        Self::open_with_stored_purchase_and_clock(0)
+    }
+
+    /// Like [`Self::open_with_stored_purchase`], while the customer's wall clock is `offset_ms` ahead.
+    fn open_with_stored_purchase_and_clock(offset_ms: i64) -> Self {
         let crash_till = |sync_index| {
             let mut shop = Self::open(2, &[5000]);
+            shop.set_clock_offset(shop.customer, offset_ms);
             assert!(shop.crash_till_during_purchase(sync_index), "no crash followed the storing of the sale");
             shop.start_till();
             shop.advance_seconds(1);
@@ -438,6 +444,22 @@ fn step_of_the_customer_clock_does_not_unlink_the_retry() {
     assert_eq!(shop.retry_order("retry", Retry::PrintedCode), "applied");
     shop.bring_till_back();
     assert_eq!(shop.check_excess_charges(1, "clock step"), 1);
+}
+
+/// Bug 3602.
+#[test]
+fn retry_that_waits_across_a_restart_is_reported_after_the_clock_was_set_back() {
+    let mut shop = Shop::open_with_stored_purchase_and_clock(3_600_000);
+    shop.leave_stall();
+    shop.set_clock_offset(shop.customer, 0);
+    shop.world.set_partition(&[shop.customer], Some(2));
+    shop.start_purchase(&shop.get_printed_code(), "retry", PRICE, NEW_ID).unwrap();
+    shop.advance_seconds(5);
+    shop.world.restart_device(shop.customer);
+    shop.world.set_partition(&[shop.customer], None);
+    assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "retry"), "applied");
+    shop.bring_till_back();
+    assert_eq!(shop.check_excess_charges(1, "restart"), 1);
 }
 
 /// Bug 2858.

@@ -87,6 +87,16 @@ impl Engine {
     /// Ends a sleep: the node catches up and returns to the roster. A node that has left fetches the entries since,
     /// and stays in [`Phase::Left`] unless the group has dissolved.
     pub fn wake(&mut self, now: Instant) -> Result<()> {
+        if self.membership.get_phase() == Phase::Left && self.membership.is_refreshing() {
+            // What the voters have attested to the running fetch may precede this call.
+            *self.freshness.get_attestation() = Default::default();
+            self.commits.notify_status_change();
+        }
+        self.continue_wake(now)
+    }
+
+    /// Like [`Self::wake`], but a running fetch keeps its attestation.
+    pub(super) fn continue_wake(&mut self, now: Instant) -> Result<()> {
         self.begin_call(now);
         if self.has_ledger() && self.membership.start_refresh(self.now) {
             self.handover = Handover::default();

@@ -28,9 +28,11 @@ impl PurchaseRecord {
 
     /// Returns whether a purchase of `amount` at `now` or `now_ms` may be a retry of this one, which the customer has left.
     fn may_be_retried_by(&self, amount: Amount, now: Option<Instant>, now_ms: TimestampMs) -> bool {
-        let is_recent = match now.zip(self.retry_deadline) {
-            Some((now, deadline)) => now <= deadline,
-            None => Duration::from_millis(now_ms.abs_diff(self.submitted_ms)) <= RETRY_WINDOW,
+        let is_recent = match (now, self.retry_deadline) {
+            (Some(now), Some(deadline)) => now <= deadline,
+            (Some(_), None) => Duration::from_millis(now_ms.abs_diff(self.submitted_ms)) <= RETRY_WINDOW,
+            // Both are from earlier runs. If the clock was set back between them, their distance is unknown.
+            (None, _) => Duration::from_millis(now_ms.saturating_sub(self.submitted_ms)) <= RETRY_WINDOW,
         };
         self.is_left && self.order.amount == amount && is_recent
     }
