@@ -177,10 +177,12 @@ impl VisitReader<'_> {
         let held: Amount = top_up_uses.map(|(_, used)| used.held).sum();
         let is_refused_as_closed =
             self.purchases.top_ups.values().any(|each| each.get_refusal() == Some(Rejection::Dissolved));
-        // A purchase that has moved to a failover stall has its id at both.
+        // A purchase that has moved to a failover stall has its id at both. One that has ended here may be another one there.
+        let is_continued = |own: &PurchaseRecord| own.is_open() || matches!(own.progress, Progress::Moved(_));
         let mut open_purchases = self.tables.iter_open_at_vendor(self.get_genesis());
-        let is_unanswered =
-            open_purchases.any(|(_, record)| record.is_unanswered() && self.purchases.by_id.contains_key(&record.id));
+        let is_unanswered = open_purchases.any(|(_, record)| {
+            record.is_unanswered() && self.purchases.by_id.get(&record.id).is_some_and(is_continued)
+        });
         let is_refund_possible = self.purchases.has_refundable_value() || !self.purchases.top_ups.is_empty();
         Balance {
             final_balance: (remaining + held) as i64,
