@@ -56,7 +56,8 @@ The seller has to know the group's clock now, and the blocks that it gets may be
 | **The estimate is stored against the wall clock, and a voter also corrects its timestamps** | Both tests pass. |
 
 The correction of timestamps stops at 10 s, since repeated wrong offsets would otherwise misdate the records ever more. The ledger removes a greater lead by itself.
-A wall clock that was set forward between two runs makes the stored estimate too high, so the block that orders the new run's barrier limits it.
+A wall clock that was set forward between two runs makes the stored estimate too high, so the block that orders the new run's barrier replaces it.
+At first that block only limited it by the age of the process, which left a device that had started out of range ahead by that time ([bug 3801](bugs/bug-3801-stored-estimate-stays-ahead.md)).
 
 ## Limits
 

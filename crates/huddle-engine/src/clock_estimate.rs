@@ -3,8 +3,6 @@
 //! A block's clock is a lower bound at the time when the device executes it, and the monotonic clock continues the greatest
 //! such bound. A new process may get only old blocks, so the estimate is stored with the wall clock's reading.
 
-use std::time::Duration;
-
 use huddle_ledger::CLOCK_TOLERANCE_S;
 use huddle_store::{Result as StoreResult, Store, Table};
 use huddle_types::{Instant, TimestampMs};
@@ -27,13 +25,14 @@ struct StoredEstimate {
 
 #[derive(Default)]
 pub(crate) struct ClockEstimate {
-    /// The group's clock in milliseconds at one moment.
+    /// The group's clock in milliseconds at one moment, by the blocks of this run.
     reference: Option<(i64, Instant)>,
+    /// The same by the earlier run and the wall clock, until this run has a recent block.
+    loaded_reference: Option<(i64, Instant)>,
     /// The part of the increases of this voter's offset that no block has confirmed. The ledger derives an offset from the
     /// voter's last event in a block, which may precede an idle period.
     voter_excess_s: i64,
     stored: Option<StoredEstimate>,
-    started_at: Instant,
 }
 
 fn extrapolate_ms((clock_ms, time): (i64, Instant), now: Instant) -> i64 {
@@ -43,15 +42,21 @@ fn extrapolate_ms((clock_ms, time): (i64, Instant), now: Instant) -> i64 {
 impl ClockEstimate {
     /// Continues the estimate of the earlier run by `wall_clock`, which was read at the start of this one.
     pub fn load(store: &Store, wall_clock: WallClock) -> StoreResult<Self> {
-        let (stored, started_at) = (store.get_row(&CLOCK_ESTIMATE, &())?, wall_clock.read_at);
-        let reference = stored.map(|row| (row.offset_ms.saturating_add_unsigned(wall_clock.unix_time_ms), started_at));
-        Ok(Self { reference, voter_excess_s: stored.map_or(0, |row| row.voter_excess_s), stored, started_at })
+        let stored = store.get_row(&CLOCK_ESTIMATE, &())?;
+        let loaded_reference =
+            stored.map(|row| (row.offset_ms.saturating_add_unsigned(wall_clock.unix_time_ms), wall_clock.read_at));
+        Ok(Self {
+            reference: None,
+            loaded_reference,
+            voter_excess_s: stored.map_or(0, |row| row.voter_excess_s),
+            stored,
+        })
     }
 
     /// Writes the estimate if it has changed relative to the wall clock, which reads `now_ms` at `now`.
     pub fn stage_commit(&mut self, store: &mut Store, now: Instant, now_ms: TimestampMs) {
-        let Some(reference) = self.reference else { return };
-        let offset_ms = extrapolate_ms(reference, now).saturating_sub_unsigned(now_ms);
+        let Some(clock_ms) = self.get_clock_ms(now) else { return };
+        let offset_ms = clock_ms.saturating_sub_unsigned(now_ms);
         let is_stored = |row: StoredEstimate| {
             row.offset_ms.abs_diff(offset_ms) < MIN_STORED_CHANGE_MS && row.voter_excess_s == self.voter_excess_s
         };
@@ -61,9 +66,13 @@ impl ClockEstimate {
         }
     }
 
+    fn get_clock_ms(&self, now: Instant) -> Option<i64> {
+        self.reference.into_iter().chain(self.loaded_reference).map(|each| extrapolate_ms(each, now)).max()
+    }
+
     /// Returns the group's clock at `now`, or `None` before the first block.
     pub fn get_clock_s(&self, now: Instant) -> Option<i64> {
-        self.reference.map(|reference| extrapolate_ms(reference, now).div_euclid(1000))
+        self.get_clock_ms(now).map(|clock_ms| clock_ms.div_euclid(1000))
     }
 
     /// Returns by how much this voter's reading by the ledger may lead the group's clock.
@@ -87,7 +96,7 @@ impl ClockEstimate {
 
     /// Notes that the group's clock read at least `clock_s` at `now`.
     pub fn handle_block(&mut self, now: Instant, clock_s: u32) {
-        if self.get_clock_s(now) < Some(clock_s.into()) {
+        if self.reference.map(|each| extrapolate_ms(each, now) / 1000) < Some(clock_s.into()) {
             self.reference = Some((i64::from(clock_s) * 1000, now));
         }
     }
@@ -101,14 +110,16 @@ impl ClockEstimate {
     /// Lowers the estimate, if necessary, because the block with `clock_s` was ordered after `time`.
     pub fn limit_by_block(&mut self, now: Instant, clock_s: u32, time: Instant) {
         let reference = (i64::from(clock_s) * 1000, time);
-        if self.get_clock_s(now) > Some(extrapolate_ms(reference, now + Duration::from_secs(1)) / 1000) {
-            self.reference = Some(reference);
+        let max_clock_s = extrapolate_ms(reference, now) / 1000 + 1;
+        for each in [&mut self.reference, &mut self.loaded_reference].into_iter().flatten() {
+            if extrapolate_ms(*each, now) / 1000 > max_clock_s {
+                *each = reference;
+            }
         }
     }
 
-    /// Like [`Self::limit_by_block`], for a block that follows an entry of this run. The wall clock may have been set forward
-    /// since the earlier one.
-    pub fn limit_by_own_entry(&mut self, now: Instant, clock_s: u32) {
-        self.limit_by_block(now, clock_s, self.started_at);
+    /// Relies only on the blocks of this run from now on. The wall clock may have been set forward since the earlier one.
+    pub fn discard_loaded_reference(&mut self) {
+        self.loaded_reference = None;
     }
 }

@@ -11,6 +11,8 @@ use crate::world::{DeviceId, GroupIndex, UserId, World};
 const READING_ERROR: Duration = Duration::from_millis(1250);
 /// The most by which two devices' clocks differ.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(4);
+/// A sale that is shown this long before its deadline is timely at any skew.
+const MAX_TIMELY_MARGIN: Duration = Duration::from_millis(4250);
 
 /// A price code that a customer has paid.
 pub struct PricedSale {
@@ -88,7 +90,7 @@ pub fn observe_sales(world: &mut World, device: DeviceId, group: GroupIndex) {
         let sale = &world.history.priced_sales[index];
         let is_open = (sale.seller, sale.group) == (device, group) && !sale.is_timely && sale.is_overdue.is_none();
         let Some(deadline) = sale.deadline.filter(|_| is_open) else { continue };
-        if now + skew + READING_ERROR < deadline {
+        if now + (skew + READING_ERROR).min(MAX_TIMELY_MARGIN) < deadline {
             world.history.priced_sales[index].is_timely = is_sale_shown(world, sale);
         } else if now > deadline + MAX_CLOCK_SKEW + READING_ERROR {
             world.history.priced_sales[index].is_overdue = Some(!is_sale_shown(world, sale));

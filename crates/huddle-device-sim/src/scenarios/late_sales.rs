@@ -140,7 +140,7 @@ fn standby_that_restarts_out_of_range_marks_a_late_sale() {
     }
 }
 
-/// The stored estimate of the group's clock counts the step as time for which the standby was off.
+/// Bug 3801. The stored estimate of the group's clock counts the step as time for which the standby was off.
 #[test]
 fn standby_that_restarts_with_a_later_wall_clock_marks_no_timely_sale() {
     let mut shop = Shop::open(2, &[5000]);
@@ -148,8 +148,11 @@ fn standby_that_restarts_with_a_later_wall_clock_marks_no_timely_sale() {
     shop.set_clock_offset(STANDBY, -500_000);
     shop.advance_seconds(3);
     shop.create_price_code(STANDBY, 1);
+    shop.world.set_partition(&[STANDBY], Some(1));
     shop.world.restart_device(STANDBY);
-    shop.advance_seconds(3);
+    shop.advance_seconds(90);
+    shop.world.set_partition(&[STANDBY], None);
+    shop.advance_seconds(30);
     let code = shop.create_price_code(STANDBY, PRICE);
     shop.advance_seconds(100);
     assert_eq!(shop.buy(&code, "timely", PRICE, NEW_ID), "applied");
