@@ -105,6 +105,10 @@ pub struct PayoutLine {
     /// A batch whose files list the stall's transfers decides it, or else [`PayoutOptions::reserve_limits`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub reserved: BTreeMap<GroupId, i128>,
+    /// By stall, further such value that is not in `reserved`, because it offsets this key's own overpayment. It can cause the
+    /// reserves of those whom the key has paid as a founder.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unreserved: BTreeMap<GroupId, i128>,
 }
 
 impl PayoutLine {
@@ -308,8 +312,8 @@ impl PayoutJournal {
             let is_takings = matches!(payee.kind, PayeeKind::Vendor | PayeeKind::Stall);
             let commission = if is_takings { get_rate(&payee).compute_commission(owed) } else { 0 };
             let paid_before = self.paid_totals.get(&payee).map_or(0, |(_, total)| *total);
-            let (borne, reserved) = Default::default();
-            lines.push(PayoutLine { payee, name, owed, commission, paid_before, borne, reserved });
+            let (borne, reserved, unreserved) = Default::default();
+            lines.push(PayoutLine { payee, name, owed, commission, paid_before, borne, reserved, unreserved });
         }
         offset_earlier_payments(&mut lines, &self.batches, settlement, terms, &remaining_limits, get_rate);
         lines.retain(|line| {

@@ -220,7 +220,7 @@ fn list_reachable_receipts(flows: &NetFlows) -> BTreeMap<AccountId, i128> {
 }
 
 /// Returns what members may bear beyond `lines`, if each founder's deficit grows by all that it may bear or owe itself.
-fn list_exposures(lines: &[PayoutLine], advances: &[Advance]) -> Exposures {
+fn list_exposures(lines: &[PayoutLine], advances: &[Advance], limits: &ReserveLimits) -> Exposures {
     let mut exposures = Exposures::new();
     for advance in advances {
         if let Some(index) = advance.founder_line {
@@ -235,6 +235,7 @@ fn list_exposures(lines: &[PayoutLine], advances: &[Advance]) -> Exposures {
             let max_deficit = advance.compute_deficit(lines) + own_exposures.map_or(0, |each| each.values().sum());
             for (&index, &max_share) in max_shares {
                 let exposure = exposures.entry(index).or_default().entry(advance.group.group).or_default();
+                let max_share = apply_limit(limits, advance.group.group, lines[index].payee.key, max_share);
                 let amount = max_share.min(max_deficit).max(*exposure);
                 has_changed |= std::mem::replace(exposure, amount) != amount;
             }
@@ -287,7 +288,7 @@ pub(crate) fn offset_earlier_payments(
     advances.retain(|advance| advance.bounds[1] > 0 || advance.doubtful_commission > 0);
     let mut attribute_share = |share| advances.iter_mut().any(|advance| advance.attribute_to_members(lines, share));
     while [Share::Borne, Share::Reserved, Share::Unpaid].into_iter().any(&mut attribute_share) {}
-    let exposures = list_exposures(lines, &advances);
+    let exposures = list_exposures(lines, &advances, limits);
     offset_overpayments(lines, terms);
     for (index, exposures) in exposures {
         let Payee { key, currency, .. } = &lines[index].payee;
@@ -298,6 +299,10 @@ pub(crate) fn offset_earlier_payments(
                 let amount = remainder.min(lines[index].compute_payment());
                 lines[index].reserved.extend((amount > 0).then_some((group, amount)));
                 remainder -= amount;
+            }
+            let is_commission = |advance: &Advance| (advance.group.group, advance.founder_line) == (group, Some(index));
+            if remainder > 0 && !advances.iter().any(is_commission) {
+                lines[index].unreserved.insert(group, remainder);
             }
         }
     }

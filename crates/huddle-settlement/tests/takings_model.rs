@@ -611,6 +611,30 @@ fn founder_that_bears_an_advance_does_not_cover_its_own_with_that_balance() {
     }
 }
 
+/// Bug 3824. The first founder pays account 3. The second is paid by a member of that stall, and pays its takings to account 1.
+#[test]
+fn limit_of_a_founder_releases_the_reserve_of_its_payee() {
+    let mut stalls = [0, 1].map(|index| Scenario::open_stall(index, 0, index == 1));
+    let first_steps = [Step::Pay { payer: 1, payee: 2, amount: 2000 }, Step::Pay { payer: 0, payee: 3, amount: 2000 }];
+    for (stall, steps) in stalls.iter_mut().zip([&first_steps[..], &[Step::Pay { payer: 0, payee: 1, amount: 2000 }]]) {
+        FIRST_DAY.iter().chain(steps).for_each(|&step| stall.run_step(step));
+        stall.check_final_batch("");
+    }
+    let [first_id, second_id] = stalls.each_ref().map(|stall| *stall.stall.ledger.group());
+    let mut joint = Scenario { swapped_group: Some(second_id), ..Scenario::new(0, true) };
+    let list_files = |index: usize| Vec::from_iter(stalls.iter().flat_map(|stall| stall.batch_files[index].clone()));
+    joint.pay_files(list_files(0), false);
+    joint.pay_files(list_files(1), true);
+    assert_eq!(joint.get_paid_total(1), 2000);
+    let lines = &joint.journal.batches().last().unwrap().lines;
+    let causes = Vec::from_iter(lines.iter().flat_map(|line| line.unreserved.keys().map(|&id| (id, line.payee.key))));
+    let key = derive_key(to_account(2)).get_public_key();
+    assert_eq!(causes, [(first_id, key)]);
+    joint.reserve_limits = [(first_id, [(key, 0)].into())].into();
+    joint.pay_files(list_files(1), true);
+    assert_eq!([0, 1, 2, 3].map(|index| joint.get_paid_total(index)), [2800, 4000, 2800, 0]);
+}
+
 /// Bug 3523.
 #[test]
 fn advance_is_found_whichever_stall_the_payment_of_release_0_5_offsets() {

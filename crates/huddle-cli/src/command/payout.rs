@@ -158,13 +158,15 @@ impl PayoutCommand {
         });
         let notices =
             report.list_notices().into_iter().chain(deferrals).chain(batch.lines.iter().flat_map(describe_offsets));
+        let has_reservation = batch.lines.iter().any(|line| !line.reserved.is_empty());
+        let causes = batch.lines.iter().filter(|_| has_reservation).flat_map(describe_unreserved_value);
         let view = BatchView {
             id: batch.compute_id(),
             number,
             is_new,
             path: get_batch_path(directory, number, "csv").display().to_string(),
             lines: batch.lines.iter().map(build_view).collect(),
-            notices: notices.chain(batch.lines.iter().flat_map(describe_reservations)).collect(),
+            notices: notices.chain(batch.lines.iter().flat_map(describe_reservations)).chain(causes).collect(),
         };
         context.output.print_value(&view, view.describe())
     }
@@ -187,6 +189,17 @@ fn describe_reservations(line: &PayoutLine) -> impl Iterator<Item = String> {
              --all` how much did, and pass --reserve-limit {group}:{key}=AMOUNT. Pay none of it outside the batches",
             line.name,
             line.payee.currency.format_money(amount)
+        )
+    })
+}
+
+fn describe_unreserved_value(line: &PayoutLine) -> impl Iterator<Item = String> {
+    line.unreserved.iter().map(|(group, &amount)| {
+        let (name, key, amount) = (&line.name, line.payee.key, line.payee.currency.format_money(amount));
+        format!(
+            "UNDECIDED \"{name}\" ({key}): {amount} of its balance offsets its own paid takings, and may have come from those of \
+             stall {group}. That can keep its payees RESERVED. Add a statement that lists that stall's transfers, or find how much \
+             of its whole balance there did, and pass --reserve-limit {group}:{key}=AMOUNT"
         )
     })
 }

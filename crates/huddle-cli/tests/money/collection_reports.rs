@@ -118,6 +118,16 @@ async fn stall_whose_till_is_declared_lost_need_not_order_a_block() {
 /// Bug 3623.
 #[tokio::test]
 async fn each_standby_of_a_lost_till_must_hold_a_block() {
+    check_delivery_to_standbys(false).await;
+}
+
+/// Bug 3820.
+#[tokio::test]
+async fn each_standby_of_a_lost_till_must_hold_a_bulk_list() {
+    check_delivery_to_standbys(true).await;
+}
+
+async fn check_delivery_to_standbys(is_bulk: bool) {
     let mut festival = Festival::start().await;
     let (operator, network) = (&festival.operator, &festival.network);
     let [mut sam, mut sue] = [network.start_phone("Sam").await, network.start_phone("Sue").await];
@@ -128,8 +138,11 @@ async fn each_standby_of_a_lost_till_must_hold_a_block() {
         [festival.till.run_line("status").await["key"].take(), sam.run_line("status").await["key"].take()];
     festival.till.process.kill().await.unwrap();
     sam.process.kill().await.unwrap();
-    operator.run_text(format!("issuer block {} --key issuer.key", festival.ticket["ticket_key"])).await;
-    operator.run_text("issuer block-list --key issuer.key --output blocks.bin").await;
+    if !is_bulk {
+        operator.run_text(format!("issuer block {} --key issuer.key", festival.ticket["ticket_key"])).await;
+    }
+    let option = if is_bulk { " --add tickets.csv" } else { "" };
+    operator.run_text(format!("issuer block-list --key issuer.key --output blocks.bin{option}")).await;
     let options = format!("--blocks blocks.bin --lost-device {}", till_key.as_str().unwrap());
     let problems = operator.run_collector(network, &options).await.expect_json(3)["problems"].to_string();
     assert!(problems.contains(sam_key.as_str().unwrap()), "{problems}");

@@ -356,8 +356,10 @@ impl Register {
                 true => row.staff.difference(&holders).filter(|&each| !self.lost_devices.contains(each)).collect(),
                 false => self.iter_unanswered_voters(row).collect(),
             };
+            // Segments need no ordering, so the count does not show who lacks them.
+            let may_lack_segments = has_lost_quorum && self.has_segments && row.state == "open";
             let cause = match row.missing_blocks {
-                Some(0) => continue,
+                Some(0) if !may_lack_segments => continue,
                 // It sells nothing more, and its staff hold the blocks for their next stall.
                 Some(_) if has_lost_quorum && unanswered_devices.is_empty() => continue,
                 // Such a stall may be lost, or not on this walk.
