@@ -7,3 +7,5 @@
 - **Fix.** A node orders no event until it has a ledger, which only founding the group or a verified checkpoint gives it.
 - **Not chosen.** Giving gossip no roster until then fixes the test too. It changes what every wiped store sends, and `a_renewal_of_many_voters_ends_within_its_stated_time` then failed.
 - **Test.** `joiner_orders_nothing_from_a_founder_that_continues_the_first_epoch`.
+- **Second symptom.** In device seed 540039086 such a joiner later became a stall's only voter, and a returning member never caught up: each sync brought only the last of three events. By the code, its journal's
+  index lacked the blocks from before it had a ledger, so its heights were shifted. The seed passes since this fix.

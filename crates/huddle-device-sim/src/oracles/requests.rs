@@ -58,7 +58,12 @@ fn read_parts(world: &mut World, device: DeviceId, group_id: GroupId, datagram: 
     let Ok(Frame::Query { session, ciphertext }) = codec::decode(&frame) else {
         panic!("device{device} has sent a customer's frame that is not a query");
     };
-    let create_secret = || StallSecret::from_group_key(&world.scheduler.lock_state().group_keys[&group_id]);
+    let create_secret = || {
+        // A stall that was opened in the background has started no discovery.
+        let code = world.groups.iter().find(|group| group.id == group_id).and_then(|group| group.stall_code.as_ref());
+        let key = code.map_or_else(|| world.scheduler.lock_state().group_keys[&group_id], |code| code.group_key);
+        StallSecret::from_group_key(&key)
+    };
     let secret = world.history.sent_requests.secrets.entry(group_id).or_insert_with(create_secret);
     secret.unseal_query(session, &ciphertext).expect("the stall's key opens the query").1.parts
 }
