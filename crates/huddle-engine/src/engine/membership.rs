@@ -188,6 +188,7 @@ impl Engine {
         if !matches!(self.membership.get_phase(), Phase::Left | Phase::Expelled | Phase::Dissolved) {
             return Err(Error::for_parameter("group")("the account is still a member"));
         }
+        self.pending_pool.finish_link_search(&self.ledger, &mut self.store)?;
         self.store.discard_foreign_records()?;
         with_context!(self, |context| self.evidence.delete_headers(context));
         Ok(self.sync_store()?)

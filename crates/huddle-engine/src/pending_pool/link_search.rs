@@ -10,7 +10,7 @@ use huddle_types::{LogRecord, Position};
 use super::PendingPool;
 use super::known_entries::PAGE_LENGTH;
 
-/// It is written once per [`PAGE_LENGTH`] records, with the known entries.
+/// It is written once per [`PAGE_LENGTH`] records and before a discard, with the known entries.
 const SEARCHED_LENGTH: Table<(), Position> = Table::new("engine.link_search_length");
 
 #[derive(Default)]
@@ -35,6 +35,12 @@ impl LinkSearch {
     /// Writes the searched length to `store` if it is due. It needs no commit of its own, because a restart searches again.
     pub(super) fn save_changes(&mut self, store: &mut Store) {
         if self.saved_length / PAGE_LENGTH < self.searched_length / PAGE_LENGTH {
+            self.save_length(store);
+        }
+    }
+
+    fn save_length(&mut self, store: &mut Store) {
+        if self.saved_length != self.searched_length {
             self.saved_length = self.searched_length;
             store.put_row(&SEARCHED_LENGTH, &(), &self.searched_length);
         }
@@ -60,6 +66,14 @@ impl PendingPool {
             .iter()
             .any(|(_, record)| record.as_entry().is_some_and(|entry| ledger.find_rejected_link(entry).is_some()));
         Ok(!page.is_empty())
+    }
+
+    /// Searches the held records and writes the result to `store`, without committing. Call it before they are discarded.
+    pub fn finish_link_search(&mut self, ledger: &Ledger, store: &mut Store) -> StoreResult<()> {
+        while self.search_rejected_links(ledger, store)? {}
+        self.known_entries.save_changes(store);
+        self.link_search.save_length(store);
+        Ok(())
     }
 
     /// Returns whether `ledger` may have rejected a link that this node does not know, and that no member can sign again.

@@ -160,3 +160,14 @@ fn statements_of_one_group_have_the_links_of_each_in_any_order() {
         }
     }
 }
+
+/// Bug 3825.
+#[test]
+fn sum_of_a_full_book_stays_final_after_its_log_is_discarded() {
+    let mut world = form_full_kitty(4, &[BEN]);
+    world.dissolve_full_kitty();
+    world.run_on_group(CLEO, KITTY, |group| group.update(|engine, _| engine.discard_foreign_entries()));
+    world.restart_device(CLEO);
+    world.advance_time(EXCHANGE_TIME);
+    assert!(!world.read_debts(CLEO, KITTY).is_provisional);
+}
