@@ -219,8 +219,10 @@ fn send_submission(world: &mut World, index: usize, group: GroupIndex) -> Option
         // A purchase joins again, unless its id is known.
         world.history.intents.remove(&(user, group));
     }
+    if result.as_ref().is_none_or(Result::is_ok) {
+        crate::oracles::late_marks::record_purchase(world, index, group, result.is_none());
+    }
     if let Ok(view) = result? {
-        crate::oracles::late_marks::record_purchase(world, index, group);
         record_answer(world, device, group, index, &view);
     }
     Some(())

@@ -22,6 +22,8 @@ pub struct PricedSale {
     submission_index: usize,
     /// `None` until the customer's device has accepted the purchase at this stall.
     deadline: Option<Instant>,
+    /// The deadline by a call that has crashed, until the restart shows whether that call has stored the purchase.
+    unconfirmed_deadline: Option<Instant>,
     /// Whether the seller showed the sale well before the deadline.
     is_timely: bool,
     /// Whether it did not show it yet when it was first observed well after the deadline.
@@ -31,18 +33,26 @@ pub struct PricedSale {
 /// Records that the next submission pays a price code of `seller` in `group`.
 pub fn record_price_code(world: &mut World, seller: DeviceId, group: GroupIndex) {
     let submission_index = world.history.submissions.len();
-    let sale = PricedSale { seller, group, submission_index, deadline: None, is_timely: false, is_overdue: None };
+    let sale = PricedSale {
+        seller,
+        group,
+        submission_index,
+        deadline: None,
+        unconfirmed_deadline: None,
+        is_timely: false,
+        is_overdue: None,
+    };
     world.history.priced_sales.push(sale);
 }
 
-/// Records that a device has accepted the submission at `index` in `group`.
-pub fn record_purchase(world: &mut World, index: usize, group: GroupIndex) {
+/// Records that a device has accepted the submission at `index` in `group`, or `has_crashed` in that call.
+pub fn record_purchase(world: &mut World, index: usize, group: GroupIndex, has_crashed: bool) {
     let Request::Purchase { timeout_s: Some(timeout_s), .. } = world.history.submissions[index].request else { return };
     let deadline = world.scheduler.get_time() + Duration::from_secs(timeout_s.into());
     for sale in
         world.history.priced_sales.iter_mut().filter(|sale| (sale.submission_index, sale.group) == (index, group))
     {
-        sale.deadline.get_or_insert(deadline);
+        if has_crashed { &mut sale.unconfirmed_deadline } else { &mut sale.deadline }.get_or_insert(deadline);
     }
 }
 
@@ -59,14 +69,20 @@ pub fn record_restart(world: &mut World, device: DeviceId, step_ms: i64) {
     for index in 0..world.history.priced_sales.len() {
         let sale = &world.history.priced_sales[index];
         let (submission, group_id) = (&world.history.submissions[sale.submission_index], world.groups[sale.group].id);
-        let Some(deadline) = sale.deadline.filter(|_| submission.device == device) else { continue };
+        if submission.device != device {
+            continue;
+        }
+        let is_stored =
+            || world.query_group(device, sale.group, |group| group.get_submission(&submission.id)).is_some();
+        let mut deadline = sale.deadline.or_else(|| sale.unconfirmed_deadline.filter(|_| is_stored()));
         let page = world.query_node(device, |node| node.list_purchases(Some(group_id), u64::MAX, PageQuery::MAX_LIMIT));
         let mut purchases = page.and_then(Result::ok).into_iter().flat_map(|page| page.purchases);
         if purchases.any(|view| view.id == submission.id && view.state == PurchaseState::Waiting) {
             let step = Duration::from_millis(step_ms.unsigned_abs());
-            let deadline = if step_ms > 0 { deadline.saturating_sub(step) } else { deadline + step };
-            world.history.priced_sales[index].deadline = Some(deadline);
+            deadline = deadline.map(|time| if step_ms > 0 { time.saturating_sub(step) } else { time + step });
         }
+        let sale = &mut world.history.priced_sales[index];
+        (sale.deadline, sale.unconfirmed_deadline) = (deadline, None);
     }
 }
 
