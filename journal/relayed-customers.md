@@ -25,7 +25,7 @@ Members that are no customers are unchanged.
 | Shared unicast | To the staff | 72 | 0 | 1 | 1 | 8.2 to 15.2 s |
 | Shared unicast | From the staff | 53 | 45 | 0 | 1 | 2.8 to 6.4 s |
 
-The last two columns also include the changes for bug 3740. The five remaining timeouts were not traced.
+The last two columns also include the changes for bug 3740. They precede the fix of [bug 3802](bugs/bug-3802-relayed-customer-gets-no-result.md), which removes most of the remaining timeouts.
 
 ## Failed attempts
 

@@ -4,5 +4,5 @@
 - **Symptom.** A customer with a ledger leaves the range of four staff devices, and another customer hears all. Its purchase has no result after 50 s in 4 of 4 runs. Release 0.5.0 gives
   no result either, but orders the sale after 28 s.
 - **Cause.** `Directory` keeps silent voters linked for 600 s, so the clock query and the carry requests went only to them.
-- **Fix.** A customer's later attempts [take a relay](../relayed-customers.md). Some payments still take over 50 s on that medium.
+- **Fix.** A customer's later attempts [take a relay](../relayed-customers.md). The result also needed the fix of [bug 3802](bug-3802-relayed-customer-gets-no-result.md).
 - **Test.** `customer_that_leaves_the_range_of_the_staff_pays_on_a_shared_unicast_channel`.

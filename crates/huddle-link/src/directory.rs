@@ -122,6 +122,11 @@ impl Directory {
         self.neighbors.values().any(|neighbor| neighbor.member == Some(member) && neighbor.is_linked(now, topology))
     }
 
+    /// Iterates over the neighbors whose last message has arrived through a relay.
+    pub fn iter_bypassed_members(&self) -> impl Iterator<Item = MemberId> {
+        self.neighbors.values().filter(|neighbor| neighbor.is_bypassed).filter_map(|neighbor| neighbor.member)
+    }
+
     /// Records a message that `peer` originated or relayed.
     pub fn record_message(&mut self, now: Instant, peer: PeerId, header: &MessageHeader) {
         for (other, origin) in self.neighbors.iter_mut().filter(|(_, neighbor)| neighbor.member == Some(header.origin))

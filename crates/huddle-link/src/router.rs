@@ -74,6 +74,8 @@ pub(crate) struct Disposition {
 struct Route {
     next_hop: MemberId,
     peer: PeerId,
+    /// The hops of the message that showed this route.
+    hop_count: u8,
     update_time: Instant,
 }
 
@@ -140,6 +142,13 @@ impl Router {
         }
     }
 
+    /// Returns the neighbor that has most recently been the only relay of a message from one of `origins`.
+    pub fn find_last_relay(&self, now: Instant, origins: impl Iterator<Item = MemberId>) -> Option<MemberId> {
+        let find_relayed_route =
+            |origin| self.find_route(now, Recipient::Member(origin)).filter(|route| route.hop_count == 2);
+        origins.filter_map(find_relayed_route).max_by_key(|route| route.update_time).map(|route| route.next_hop)
+    }
+
     /// Routes a message from this node along a path through a relay, and floods it if there is none. A flood along a line
     /// has one copy per hop, and a path [`PATH_COPY_COUNT`].
     pub fn originate_relayed_message(&mut self, now: Instant, recipient: Recipient) -> Forwarding {
@@ -171,13 +180,14 @@ impl Router {
         if !self.insert_seen(&header, payload) {
             return Ok(Disposition::default());
         }
-        self.insert_route(header.origin, Route { next_hop: header.get_last_hop(), peer, update_time: now });
+        let hop_count = header.relay.map_or(1, |relay| relay.hop_count);
+        self.insert_route(header.origin, Route { next_hop: header.get_last_hop(), peer, hop_count, update_time: now });
         let forwarding = relay.and_then(|relay| self.select_hop(now, header, relay, topology));
         Ok(Disposition { is_delivered, forwarding })
     }
 
     pub fn record_neighbor(&mut self, heard_at: Instant, member: MemberId, peer: PeerId) {
-        self.insert_route(member, Route { next_hop: member, peer, update_time: heard_at });
+        self.insert_route(member, Route { next_hop: member, peer, hop_count: 1, update_time: heard_at });
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
@@ -220,7 +230,7 @@ impl Router {
                 self.routes.get(&member).copied().filter(|route| now - route.update_time < ROUTE_TIMEOUT)
             }
             Recipient::NearestVoter => {
-                self.hop_to_voter.map(|(next_hop, peer)| Route { next_hop, peer, update_time: now })
+                self.hop_to_voter.map(|(next_hop, peer)| Route { next_hop, peer, hop_count: 1, update_time: now })
             }
             _ => None,
         }

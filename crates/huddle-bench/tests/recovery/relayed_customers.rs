@@ -74,6 +74,16 @@ fn customer_that_leaves_the_range_of_the_staff_pays_on_a_shared_unicast_channel(
     assert_payments_are_relayed("shared_unicast", Outage::Both);
 }
 
+/// Bug 3802. A voter's offer arrives through the relay, and its symbols do not.
+#[test]
+fn customer_on_a_shared_unicast_channel_fetches_its_result_from_the_relay() {
+    const MAX_PERCENTILE_90: Duration = Duration::from_secs(14);
+    let measure_seed = |seed| measure_latencies("shared_unicast", 4, 2, Outage::Downlink, seed);
+    let mut latencies: Vec<_> = (1..=4 * SEED_COUNT).into_par_iter().flat_map(measure_seed).collect();
+    latencies.sort_unstable();
+    assert!(latencies[latencies.len() * 9 / 10] < MAX_PERCENTILE_90, "{latencies:.1?}");
+}
+
 /// Bug 3580.
 #[test]
 fn customer_that_the_staff_do_not_hear_pays_on_every_medium() {
