@@ -52,7 +52,7 @@ The later build lacks more entries on 8 of the 13 seeds, and a quarter more on a
 `backfill_keeps_up_at_peak_load_on_every_seed` is expected to fail. It still requires that the members lack at most a tenth of the log on average, which is about
 83,000 entries. They lacked 105,242 before the fix.
 
-The passing test now runs seeds 1 to 8 instead of seed 2. Each must keep the bound of a tenth, and two the ratio of 1.5. Four do, as do 6 of seeds 1 to 12, which lacked at most 31,751 entries.
+The passing test now runs seeds 1 to 8. Each must keep the bound of a tenth, and seed 2 and one other the ratio of 1.5. Four do, as do 6 of seeds 1 to 12, which lacked at most 31,751 entries.
 With those odds, a higher count would fail after many changes that only redraw the runs.
 
 ## After restores in a large group (fixed)

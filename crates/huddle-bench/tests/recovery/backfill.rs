@@ -86,6 +86,7 @@ fn backfill_keeps_up_with_sleeping_members_at_peak_load() {
     for [_, later] in runs {
         assert!(later.missing_count / 30 <= later.log_length / 10, "missing_count exceeds its bound: {later:?}");
     }
+    assert!(has_backfill_kept_up(&runs[1]), "the gaps of seed 2 grow: {:?}", runs[1]);
     assert!(runs.iter().filter(|samples| has_backfill_kept_up(samples)).count() >= 2, "the gaps grow: {runs:?}");
 }
 

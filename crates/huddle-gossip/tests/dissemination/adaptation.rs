@@ -71,9 +71,10 @@ fn members_of_a_full_group_keep_up_when_their_loss_triples() {
     }
 }
 
-/// Bounds bug 1591. A fifth of the seeds may miss the limit of the previous test, which is twice the measured share.
+/// Bounds bug 1591. A fifth of the seeds, but not the first, may miss the limit of the previous test, which is twice the measured share.
 #[test]
 fn members_whose_loss_triples_recover_without_a_sync() {
+    assert_convergence(&mut start_network_with_tripled_loss(1), 4 * SECOND);
     let is_late = |&seed: &u64| {
         let mut network = start_network_with_tripled_loss(seed);
         let expected = Vec::from_iter(network.created_at.keys().copied());
