@@ -41,6 +41,7 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 - The device simulation's random steps have no collector, block list, quota, channel fault or cancelled pending expense. Its `debts` and `failover` oracles have no seeded bug. No site run tests failover.
 - Device simulation seed 540001130 at `b540109c` failed for a group that rightly stopped. A renewal gave two of three ids to former devices, and no device was current long enough to show that to the oracle.
+- Device simulation seed 540028039 at `b540109c` fails: a member of a kitty of two has run on two devices, the other shows `device_unconfirmed`, and nobody may confirm. Whether the oracle's weights or the engine's are wrong was not traced.
 - Bugs 1751, 1752, 1754 to 1758 and four changes in [tail-latency.md](tail-latency.md) have no directed test. Those of 1215, 1301, 1302, 1424, 1470 to 1475, 1660 and 1661 never ran against the unfixed code.
 - No tester has tried Swift or the output lock file across Unix users.
 - No tester has tried the fixes of 323, 426, 474 and 479, those of 120 and 478 with over 10 nodes, nor variants of 316. Those of 153, 154, 433, 464, 469,

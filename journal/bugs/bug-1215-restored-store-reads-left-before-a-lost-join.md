@@ -15,7 +15,11 @@ The limit's test, `key_without_an_account_reads_join_rejected_only_if_no_join_of
 Checked by the referee, a model: the code matches, but this is a cost of the design and not an impossibility. If each `Join` had a deadline in block time, the new store could report
 `join_rejected` once its ledger had passed the latest one. That changes the ledger and delays every refusal, and the present answer loses nothing. This fix was not built.
 
-**Fixes without a ledger rule.** All were argued from the code, and none was built.
+**Prototype.** An attestation needed every voter of the roster instead of a quorum, which is one line in `check_log_lengths`. The limit's test then passed, and so did the other 435 tests of `tests/engine`.
+Probably the refusal then follows the suspension of the isolated voter, whose event with the `Join` is dropped; that was not traced. It was not kept, because the simulations and
+scenarios were not run with it, and because of the costs in the first row below. An absent voter that `min_voters` retains would also delay each leaver's wake. It is the likeliest start for a fix.
+
+**Fixes without a ledger rule.** Only the first was built.
 
 | Idea | Why it fails |
 | --- | --- |

@@ -22,8 +22,18 @@ A roster of one or two depends on the joiners that it adds, and no rule avoids t
 no quorum of any larger roster. Undoing the addition would confirm entries without two-thirds of an epoch's voters. It is the limit that up to three voters must
 all be present.
 
-Two more ways were argued from the code, and neither was built. Withholding the checkpoint's signature until the joiner is heard again fails as in
-[bug 2922](bug-2922-unprobed-resume-stalls-revival.md), where it was measured: the joiner can vanish just after the signature. Letting the founder vote alone until four members are
+**Failed attempt.** A voter of such a roster withheld its signature of a checkpoint until it had heard each added member since that checkpoint began, and a waiting joiner sent a ping every 100 ms.
+On the engine tests' lossless network, the joiner vanished at each of 100 times within 2 s of its start:
+
+| Voters | Stalls now | With the prototype | Earliest time that stalls, now | With the prototype |
+| --- | --- | --- | --- | --- |
+| 1 | 94 | 67 | 120 ms | 660 ms |
+| 2 | 94 | 75 | 120 ms | 500 ms |
+
+The window only moves. Where the signature stays withheld, the idle group makes up to 33 blocks per second, and its pending checkpoint blocks every later one, as in
+[bug 2922](bug-2922-unprobed-resume-stalls-revival.md). It was not kept.
+
+Letting the founder vote alone until four members are
 present, as a stall's till does, removes the stall. But one phone would then make payments final in a kitty of two or three, which the promise of two-thirds forbids.
 
 ## Tests

@@ -74,7 +74,7 @@ The generator has changed, and a seed now also selects its family, so these need
 | --- | --- |
 | 9880845, 66100006, 91000127 | Converge |
 | 77002121, 77003008 | Slow: 96 and 93 s |
-| 66100073 | **Stuck** after 900 s with nothing pending: 72 members over three hops, 15 of them flooders. Ordering continued with about 60 voters, and the others were catching up or resuming. It was not traced. |
+| 66100073 | **Stuck** after 900 s with nothing pending: 72 members over three hops, 15 of them flooders. Ordering continued with about 60 voters, and the others were catching up or resuming. It is [traced below](#seed-66100073). |
 
 | Build | Members | Seeds | Completed | Violations or stuck | Slow |
 | --- | --- | --- | --- | --- | --- |
@@ -85,3 +85,17 @@ The generator has changed, and a seed now also selects its family, so these need
 
 The first two rows share a few seeds. Three runs of the second had not ended at least 50 minutes after their start, on a busy machine, and took 9 GB together. They may be stuck, and the campaign does not name them.
 Most slow runs missed a derived limit. The slowest are [bug 3480](bug-3480-flood-on-a-shared-unicast-channel.md).
+
+## Seed 66100073
+
+At `b540109c`, 15 of 72 members flood from 4 s after the formation, over three hops. The group never stops: all 79 transfers apply, with a median of 56 s. But ordering is so slow that a roster change takes about 100 s.
+
+| Time after the formation | Roster |
+| --- | --- |
+| 80 s | 71 voters: the double-spender is expelled. |
+| 168 s | 56: the first suspensions |
+| 189 s | 54 |
+| 910 s, four epochs later | 49, which is `min_voters` |
+
+In the first 210 s, 15 members sign a `Resume`, five of them more than once, while the roster only shrinks. The five newcomers each install four checkpoints and sign none. At the end, 20 members are
+resuming, six are catching up, and one newcomer has reported nothing. So this is starvation by the flood, as on two lossy hops, and the trace showed no state that a node cannot leave. No fix was tried.

@@ -25,5 +25,14 @@ seed 3 stalled, and five other seeds unchanged.
 
 **Expected to fail:** `a_suspended_voter_returns_while_a_third_of_the_roster_floods`, in which a voter sleeps.
 
+**Failed attempts to use the flooders' valid events.** Each acts only while the unmarked voters are no quorum. On seeds 1 to 4 of that test, none converged within 60 s of the load, and the p99 stayed at 68 to 70 s.
+
+| Prototype | Applied transfers | Pending at the end |
+| --- | --- | --- |
+| None | 362 to 441 | 655 to 735 |
+| Voters cite flooders at once, and not after 60 s | 417 to 496 | 613 to 682 |
+| Gossip also ignores all marks | 420 to 494 | 604 to 682 |
+| Gossip gets only as many marks as the quorum can spare | 390 to 478 | 614 to 698 |
+
 **No flood defense can fix it.** With `silent` in place of `valid_flood` that scenario does not converge either, because 13 of 39 exceeds the fault bound. Only a rule that
 keeps a third of the roster from reaching that ratio through a suspension can. None was built.
