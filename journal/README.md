@@ -6,6 +6,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [Probing the quorum before a roster change](quorum-probes.md)
 - [The baseline](baseline.md)
+- [Figures of earlier releases](release-figures.md)
 - [Early release of a block's slots](early-release.md)
 - [A block time that can step back](block-time.md)
 - [Representation and limits of the live DAG](live-dag.md)
@@ -72,12 +73,14 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Known stalls](known-stalls.md)
 - [Forty stalls of four tills on one channel](small-stalls.md)
 - [Till failover](till-failover.md)
+- [Customers that only another customer connects](relayed-customers.md)
 
 ## Payments and settlement
 
 - [The founder's transfers in a statement](founder-transfers.md)
 - [Settlement by obligation](settlement-by-obligation.md)
 - [Links between the groups of a kitty](links-between-groups.md)
+- [Links that the ledger rejects](rejected-links.md)
 - [Pending requests without a quorum](pending-requests.md)
 - [Keeping every pending entry that a phone has shown](shown-entries.md)
 - [Expenses, sleeping phones and continuations](kitties.md)
@@ -125,6 +128,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Review of the site harness's corrections](review-of-the-site-harness.md)
 - [Review of the tests that the flood and lateness work changed](review-of-flood-and-lateness-tests.md)
 - [Review of the tests that the fixes to pending entries and payouts changed](review-of-fixes-to-pending-entries-and-payouts.md)
+- [Review of the last changes to tests](review-of-the-last-test-changes.md)
 - [One driver for processes and simulation](simulator.md)
 - [Simulating whole devices](device-simulation.md)
 - [The oracles' exemptions](oracle-exemptions.md)
