@@ -4,10 +4,16 @@ Developers and testers, all models, noted these. Each comes from reading the cod
 
 ## Loss or a wrong answer
 
-- With [a change that was undone](returns-on-a-fast-channel.md#why-it-was-undone), one of two phones lacked a pending expense 5 s after a kill. That change may only have redrawn the test.
+- Two random payout runs with `--reserve-limit` paid 1.40 and 1.60 more than the list of transfers would. The tester's limit probably released a founder's reserved commission, which the notice calls takings.
+- A device that has deleted its store and joins again does not stream its older account entries.
 
 ## Hangs and refusals
 
+- A leaver's stream can lag by the length of its outage: 37 and 42 s in two runs.
+- Each wake of former staff takes 10 s while a gap remains. A `pay` with a made-up price that the till withholds blocks later purchases.
+- Retiring just after a dissolution makes `delete` refuse with `unconfirmed_copy`. A standby that retires during a handover needs `confirm-device`.
+- With slow disks, losing 2 of 5 or 3 of 6 stores stopped 3 of 141 groups, probably during a suspension.
+- After a move, `retire-device` on the new device also says that a group continues only there.
 - Once, a sole till did not answer a collector for 4 s, just after repeated kills ([the check](promise-check.md)).
 - The first suspended voter to restart in an idle kitty needs 2.5 to 10 s for its first payment. On a crowded channel, killed voters return a quarter later than before deferred suspension.
 - After heavy loss on a crowded channel, turns grow to 1,600 bytes, and recovery takes about 50 s.
