@@ -28,4 +28,4 @@ The new simulations use virtual time and fixed seeds, and no expected failure de
 | --- | --- | --- |
 | Expected failure of bug 2501 | Depended on scheduling, repaired | It needed real sends under 4.8 ms apart. `73f30453` allows 48 ms. |
 | Three CLI tests of bugs 3623, 3721 and 3820 | Accepted | Each passed 20 of 20 runs on 32 cores at a load average of about 120. |
-| `relayed_customers.rs` | Accepted | It bounds percentiles, so a quarter of the payments may time out in three of its four tests. No expected failure shows what remains of bug 3581. |
+| `relayed_customers.rs` | Accepted | It bounds percentiles, so a quarter of the payments may time out in three of its four tests. An expected failure for what remains of bug 3581 was added afterwards. |

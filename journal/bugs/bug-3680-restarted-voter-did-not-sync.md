@@ -19,5 +19,7 @@ The seed is the start time of the network, in steps of 10 ms.
 | Every voter syncs at once | 0 to 149 | 0 | 4.5 |
 | The same in a small kitty (**chosen**) | 150 to 749 | 1 | 5.0 |
 
-Times are the last sample without every expense, at intervals of 0.25 s. The remaining seed was not traced. A summary follows 2 s after the last ordered event, so one late block costs that much again.
+Times are the last sample without every expense, at intervals of 0.25 s. The remaining seed, 151, was not traced. A summary follows 2 s after the last ordered event, so one late block costs that much again.
 A late event still makes its creator count as present. No seed of the chosen build showed that delay.
+
+That remainder is open: `restarted_voter_shows_every_expense_of_its_only_neighbor_within_one_step` runs seed 151, and is expected to fail.

@@ -115,3 +115,14 @@ fn leave_of_a_stall_replaces_the_join_of_its_failover_stall() {
 fn sole_voter_that_restores_an_old_backup_says_that_its_group_has_stopped() {
     assert_eq!(run_seed(105_009_608).violations, Default::default());
 }
+
+/// Bug 3669. A change to the protocol or to the simulation redraws this seed. `journal/bugs/` has the sequence.
+#[test]
+#[should_panic(expected = "bug 3669")]
+fn kitty_of_two_converges_after_a_retired_device_has_taken_the_renewed_id_and_stopped() {
+    let violations = run_seed(540_028_039).violations;
+    let is_renewal_stalled =
+        |message: &String| message.contains("Leaving") && message.contains("renewal_needs_all_voters");
+    assert!(!violations.get("convergence").is_some_and(is_renewal_stalled), "bug 3669: {violations:?}");
+    assert_eq!(violations, Default::default());
+}

@@ -95,3 +95,12 @@ fn customer_that_the_staff_do_not_hear_pays_on_every_medium() {
 fn customer_that_does_not_hear_the_staff_pays_on_every_medium() {
     MEDIA.into_iter().for_each(|medium| assert_payments_are_relayed(medium, Outage::Downlink));
 }
+
+/// The remainder of bug 3581. A change to the protocol or to the simulation redraws this seed.
+#[test]
+#[should_panic(expected = "bug 3581")]
+fn every_relayed_payment_on_a_shared_unicast_channel_has_a_result_within_the_timeout() {
+    let (staff_count, customer_count, seed) = (4, 14, 5);
+    let latencies = measure_latencies("shared_unicast", staff_count, customer_count, Outage::Uplink, seed);
+    assert!(latencies.iter().all(|&latency| latency < TIMEOUT), "bug 3581: no result in {TIMEOUT:?}: {latencies:.1?}");
+}

@@ -9,11 +9,10 @@ use huddle_types::PeerId;
 
 use super::shop::{NEW_ID, STALL, Shop, TILL};
 
-/// Bug 3762.
-#[test]
-fn deletion_waits_for_a_customer_that_is_fetching_its_result() {
+/// Returns a shop whose only till has applied the purchase `"second"`, and whose customer does not hear the till.
+fn open_shop_with_unanswered_sale() -> Shop {
     let mut shop = Shop::open(1, &[1000]);
-    let (code, customer, group_id) = (shop.get_ledger_code(), shop.customer, shop.world.groups[STALL].id);
+    let code = shop.get_ledger_code();
     assert_eq!(shop.buy(&code, "first", 100, NEW_ID), "applied");
     let (now, till) = (shop.world.scheduler.get_time(), PeerId(shop.world.users[TILL].device as u64));
     let fault = RadioFault::Partition(Some(Partition { id: 1, one_way: true }));
@@ -21,6 +20,14 @@ fn deletion_waits_for_a_customer_that_is_fetching_its_result() {
     shop.start_purchase(&code, "second", 200, NEW_ID).unwrap();
     shop.advance_seconds(2);
     assert_eq!(shop.list_sales(200).len(), 1);
+    shop
+}
+
+/// Bug 3762.
+#[test]
+fn deletion_waits_for_a_customer_that_is_fetching_its_result() {
+    let mut shop = open_shop_with_unanswered_sale();
+    let (customer, till_device, group_id) = (shop.customer, shop.world.users[TILL].device, shop.world.groups[STALL].id);
     // The customer then needs the closing checkpoint, and fetches the entries after it.
     shop.world.restart_device(TILL);
     shop.advance_seconds(1);
@@ -35,10 +42,29 @@ fn deletion_waits_for_a_customer_that_is_fetching_its_result() {
     }
     assert_eq!((get_status(&shop).phase, get_status(&shop).pending_count), (Phase::Dissolved, 1));
 
-    crate::actions::stalls::save_statement_of(&mut shop.world, till.0 as usize, STALL);
+    crate::actions::stalls::save_statement_of(&mut shop.world, till_device, STALL);
     let started_at = shop.world.scheduler.get_time();
     shop.world.run_on_node(TILL, |node| node.delete_group(group_id, true));
     let duration = shop.world.scheduler.get_time() - started_at;
     assert!(duration < Duration::from_secs(15), "the wait ended only at its limit: {duration:?}");
     assert_eq!(shop.world.wait_for_submission(customer, STALL, "second").state, SubmissionState::Applied);
+}
+
+/// Bug 3763.
+#[test]
+#[should_panic(expected = "bug 3763")]
+fn customer_that_is_out_of_range_during_the_deletion_gets_its_result() {
+    let mut shop = open_shop_with_unanswered_sale();
+    let (customer, till_device, group_id) = (shop.customer, shop.world.users[TILL].device, shop.world.groups[STALL].id);
+
+    shop.world.set_partition(&[TILL], Some(1));
+    shop.world.run_on_group(TILL, STALL, Group::leave);
+    shop.advance_seconds(10);
+    crate::actions::stalls::save_statement_of(&mut shop.world, till_device, STALL);
+    shop.world.run_on_node(TILL, |node| node.delete_group(group_id, true));
+    shop.world.set_partition(&[TILL], None);
+    shop.advance_seconds(600);
+    let view = shop.world.run_on_group(customer, STALL, |group| group.get_submission(&"second".parse().unwrap()));
+    assert_ne!(view.state, SubmissionState::Pending, "bug 3763: the applied purchase has no result after 600 s");
+    assert_eq!(view.state, SubmissionState::Applied);
 }

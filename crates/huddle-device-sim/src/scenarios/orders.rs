@@ -446,10 +446,8 @@ fn step_of_the_customer_clock_does_not_unlink_the_retry() {
     assert_eq!(shop.check_excess_charges(1, "clock step"), 1);
 }
 
-/// Bug 3602.
-#[test]
-fn retry_that_waits_across_a_restart_is_reported_after_the_clock_was_set_back() {
-    let mut shop = Shop::open_with_stored_purchase_and_clock(3_600_000);
+/// Resets the customer's clock offset to 0, and has the failover stall apply a retry that was submitted before a restart.
+fn retry_across_clock_step_and_restart(shop: &mut Shop) {
     shop.leave_stall();
     shop.set_clock_offset(shop.customer, 0);
     shop.world.set_partition(&[shop.customer], Some(2));
@@ -459,6 +457,26 @@ fn retry_that_waits_across_a_restart_is_reported_after_the_clock_was_set_back() 
     shop.world.set_partition(&[shop.customer], None);
     assert_eq!(shop.wait_for_purchase(&shop.get_printed_code(), "retry"), "applied");
     shop.bring_till_back();
+}
+
+/// Bug 3602.
+#[test]
+fn retry_that_waits_across_a_restart_is_reported_after_the_clock_was_set_back() {
+    let mut shop = Shop::open_with_stored_purchase_and_clock(3_600_000);
+    retry_across_clock_step_and_restart(&mut shop);
+    assert_eq!(shop.check_excess_charges(1, "restart"), 1);
+}
+
+/// Bug 3668. The step of the wall clock exceeds the retry window of 600 s.
+#[test]
+#[should_panic(expected = "bug 3668")]
+fn retry_that_waits_across_a_restart_is_reported_after_the_clock_was_set_forward() {
+    let mut shop = Shop::open_with_stored_purchase_and_clock(-660_000);
+    retry_across_clock_step_and_restart(&mut shop);
+    assert_eq!(shop.list_sales(PRICE).len(), 2);
+    let duplicate_counts =
+        (shop.count_duplicates_of_staff(), shop.count_duplicates_of_customer(), shop.count_duplicates_of_settlement());
+    assert_ne!(duplicate_counts, ([0, 0], 0, 0), "bug 3668: the second charge is not reported");
     assert_eq!(shop.check_excess_charges(1, "restart"), 1);
 }
 

@@ -46,7 +46,12 @@ pub fn derive_key(index: usize) -> SecretKey {
 
 impl Network {
     pub fn form_group(member_count: usize) -> Self {
-        let mut network = Self::default();
+        Self::form_group_at(member_count, Duration::ZERO)
+    }
+
+    /// Forms the group at `start_offset` after the default start time.
+    pub fn form_group_at(member_count: usize, start_offset: Duration) -> Self {
+        let mut network = Self { now: Instant::default() + start_offset, ..Self::default() };
         network.add_device(MemoryDisk::new(), |config, store, now| {
             let group = NewGroup::new(&config, GroupSettings { credit_limit: 1_000_000, ..Default::default() })?;
             Engine::create(config, store, group, now)

@@ -265,3 +265,24 @@ fn expense_that_is_repeated_on_a_wiped_store_counts_once_before_its_result_is_kn
         assert_eq!(max_count, 1, "member_count: {member_count}");
     }
 }
+
+/// The remainder of bug 3680. The start time is the seed, and a change to the protocol redraws it.
+#[test]
+#[should_panic(expected = "bug 3680")]
+fn restarted_voter_shows_every_expense_of_its_only_neighbor_within_one_step() {
+    let (mut network, mut authors) = (Network::form_group_at(MEMBER_COUNT, Duration::from_millis(1510)), Vec::new());
+    network.run_for(Duration::from_secs(10));
+    network.run_with_awake_devices(&[0], Duration::from_secs(30));
+    for step in 0..MEMBER_COUNT {
+        let (neighbor, restarted) = (step, (step + 1) % MEMBER_COUNT);
+        network.end_absence(restarted, Absence::Kill);
+        network.submit_expense(restarted, &format!("expense-{step}"));
+        authors.push(restarted);
+        network.run_with_awake_devices(&[neighbor, restarted], STEP);
+        let [neighbor_nets, restarted_nets] =
+            [neighbor, restarted].map(|index| list_nets(&read_debts(&network.devices[index].engine)));
+        let expected_nets = compute_expected_nets(&authors);
+        assert_eq!(restarted_nets, expected_nets, "bug 3680: an expense is missing after {STEP:?} in step {step}");
+        assert_eq!(neighbor_nets, expected_nets, "step {step}");
+    }
+}
