@@ -126,3 +126,29 @@ fn kitty_of_two_converges_after_a_retired_device_has_taken_the_renewed_id_and_st
     assert!(!violations.get("convergence").is_some_and(is_renewal_stalled), "bug 3669: {violations:?}");
     assert_eq!(violations, Default::default());
 }
+
+/// Runs `seed`, and panics with `bug_number` only if `oracle` reports `symptom`. A change to the protocol or to the simulation redraws the seed.
+fn assert_seed_passes(seed: u64, bug_number: u32, oracle: &str, symptom: &str) {
+    let violations = run_seed(seed).violations;
+    let has_symptom = violations.get(oracle).is_some_and(|message| message.contains(symptom));
+    assert!(!has_symptom, "bug {bug_number}: {violations:?}");
+    assert_eq!(violations, Default::default());
+}
+
+#[test]
+#[should_panic(expected = "bug 3860")]
+fn customer_that_leaves_with_an_unanswered_purchase_regains_its_value_within_the_oracle_timeout() {
+    assert_seed_passes(550_017_261, 3860, "tickets", "306 that is neither spent nor spendable");
+}
+
+#[test]
+#[should_panic(expected = "bug 3861")]
+fn submissions_end_in_a_dissolved_kitty_whose_entries_every_member_has_deleted() {
+    assert_seed_passes(550_015_108, 3861, "convergence", "has pending submissions after the dissolution");
+}
+
+#[test]
+#[should_panic(expected = "bug 3862")]
+fn restored_voter_leaves_catching_up_after_every_other_store_is_lost() {
+    assert_seed_passes(550_005_142, 3862, "convergence", "transient phase: CatchingUp");
+}

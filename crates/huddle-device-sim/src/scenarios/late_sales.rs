@@ -175,3 +175,35 @@ fn standby_that_restarts_between_a_checkpoint_and_its_backfill_marks_a_late_sale
     shop.advance_seconds(30);
     assert_eq!(shop.list_flagged_sales(STANDBY).len(), 1);
 }
+
+/// Restarts the standby of an idle stall, and partitions it `delay_ms` later for 45 s. Returns `None` unless the till has
+/// ordered the standby's barrier and the standby lacks that block.
+fn open_shop_with_undelivered_barrier(delay_ms: u64) -> Option<Shop> {
+    let mut shop = Shop::open(2, &[5000]);
+    shop.make_stall_present();
+    shop.advance_seconds(45);
+    shop.world.restart_device(STANDBY);
+    shop.world.advance_time(Duration::from_millis(delay_ms));
+    shop.world.set_partition(&[STANDBY], Some(1));
+    shop.advance_seconds(45);
+    let get_log_length = |user| shop.world.run_on_group(user, STALL, Group::get_status).log_head.length;
+    (get_log_length(STANDBY) < get_log_length(TILL)).then_some(shop)
+}
+
+/// Bug 3840. The block of the standby's barrier is 45 s old on arrival, and replaces the stored estimate of the group's clock.
+#[test]
+#[should_panic(expected = "bug 3840")]
+fn standby_that_receives_the_block_of_its_barrier_after_an_outage_marks_a_late_sale() {
+    let mut shop = (0..600)
+        .step_by(5)
+        .find_map(open_shop_with_undelivered_barrier)
+        .expect("no delay below 600 ms starts the outage between the barrier and its block");
+    shop.world.set_partition(&[STANDBY], None);
+    shop.world.expect_within_timeout(|world| world.run_on_group(STANDBY, STALL, Group::get_status).is_current);
+    shop.advance_seconds(3);
+
+    shop.sell_during_outage("late", 30);
+    let get_log_head = |user| shop.world.run_on_group(user, STALL, Group::get_status).log_head;
+    assert_eq!(get_log_head(STANDBY), get_log_head(TILL));
+    assert_eq!(shop.list_flagged_sales(STANDBY).len(), 1, "bug 3840: the late sale is not marked");
+}
