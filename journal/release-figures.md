@@ -2,10 +2,32 @@
 
 [Performance](../docs/performance.md) has the current figures and the methods. This file compares them with releases 0.4.1 and 0.5.0, and keeps the older ones.
 
+## Against 0.5.0
+
+`1ff8c597` matches 0.5.0 (`07d463de`) in `peak`, and needs 1 to 4 MB more memory. In `contention` and `failure_at_peak` its p99 is lower on two seeds, and **higher on the third: 3.6 against 1.8 s, and 2.2 against 1.6 s.**
+Its median arrival is faster on every seed, but its slowest took **11.9 s** on the first. These slow runs were not traced. The host does not explain the third seed:
+over the three scenarios, the virtual CPUs waited 0.5, 2.6 and 1.0 s with 0.5.0, and 6.3, 1.1 and 0.6 s with `1ff8c597`.
+
+The method is that of the next section, with seeds 8873001 to 8873003. Every run converged, and had no violation, pending transfer or false suspension.
+
+| Scenario, `duration_s` | Commit | p50, ms | p99, ms | Maximum, ms | Airtime, % | CPU per node, % of a core | Written, kB/s | Memory, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak`, 50 | 0.5.0 | 702, 711, 707 | 913, 944, 928 | 1087, 1155, 1112 | 67, 68, 68 | 3.5, 3.8, 3.7 | 245, 249, 254 | 42, 41, 42 |
+| | `1ff8c597` | 704, 710, 705 | 917, 919, 933 | 1094, 1133, 1195 | 67, 67, 66 | 3.7, 3.7, 3.3 | 241, 260, 258 | 45, 45, 45 |
+| `contention`, 40 | 0.5.0 | 891, 920, 905 | 1514, 1560, 1831 | 1805, 1775, 2218 | 59, 60, 67 | 3.3, 3.3, 3.1 | 224, 223, 210 | 41, 43, 42 |
+| | `1ff8c597` | 823, 822, 882 | 1160, 1148, **3555** | 1324, 1281, 4041 | 59, 59, 59 | 3.4, 3.3, 3.2 | 223, 228, 223 | 45, 44, 46 |
+| `failure_at_peak`, 50 | 0.5.0 | 716, 722, 709 | 1546, 1517, 1576 | 2969, 2222, 2666 | 71, 70, 71 | 3.8, 3.7, 3.5 | 257, 256, 243 | 45, 46, 45 |
+| | `1ff8c597` | 734, 716, 720 | 1477, 1359, **2192** | 6660, 2087, 3584 | 69, 68, 68 | 3.6, 3.5, 3.4 | 243, 241, 237 | 48, 49, 48 |
+
+| `failure_at_peak` | Unaffected members' p99, ms (limit 1200) | p50 of 40 arrivals, s | Their p99, s (limit 4) |
+| --- | --- | --- | --- |
+| 0.5.0 | 1372, 1396, 1465 | 5.0, 5.6, 4.7 | 6.1, 6.2, 7.7 |
+| `1ff8c597` | 1359, 1332, 2452 | 1.7, 2.8, 3.8 | 11.9, 6.2, 5.1 |
+
 ## Against 0.4.1
 
 Release 0.5.0 was slower than 0.4.1 on every seed in `contention` and `failure_at_peak` (bug 2506), and the aim was to match 0.4.1 again.
-**The p99 of `b540109c` is within 0.4.1's spread in both. Its median is 20 to 50 ms higher on undisturbed runs, and it needs 7 to 9 MB more memory.** Four seeds cannot show a small difference in the p99.
+**The p99 of `b540109c` is within or below 0.4.1's spread in both. Its median is 20 to 50 ms higher on undisturbed runs, and it needs 7 to 9 MB more memory.** Four seeds cannot show a small difference in the p99, and one of the three later `contention` runs above is slower than any of 0.4.1's.
 The median arrival takes less than half as long, and a node uses less CPU time in every run.
 
 80 real processes, run alternately on an otherwise idle virtual machine with 32 cores of an AMD EPYC. Each commit ran its own `huddle-bench`, so the difference includes
