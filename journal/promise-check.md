@@ -95,3 +95,20 @@ which led to [entry tags](submission-identity.md), and an upgrade that reordered
 The same nine runs, from seed 1900, on a99051fa without the exemption of bug 1750. The load average was up to 130. **Eight passed, and the stall with one device failed `check_payouts`.**
 About a second after repeated kills, `collect --idle-timeout=4` heard no stall and exited with 3. So the first `payout` had no file, and the later ones no journal, and all three refused with those reasons.
 No amount was wrong, and the later collections succeeded. Why the till did not answer is not traced, and the run was not repeated.
+
+## After the last fixes of the bug round
+
+A model that wrote none of the product checked the release build of 1ff8c597 against 215 listed promises, at load averages of 37 to 143. It used `audit/` and the testers' own load scripts and checker.
+**No run lost or doubled a payment. 164 promises held, many of them checked only in part, 2 were broken, and 49 were not checked.** The checker detected 24 of 24 falsified records.
+
+| Workload | Seeds | Faults | Verdict |
+| --- | --- | --- | --- |
+| Plain groups | 101001, 101005, 101013 | 74 | Held |
+| Kitties, one upgraded from 0.5.0 under load | 101002, 101009, 101010, 101012 | 70 | Held. A node on 0.5.0 displays links and carried entries differently. |
+| Stalls with 1, 3 and 4 staff, one upgraded under load | 101003, 101004, 101006 to 101008, 101011, 101014, 101015 | 172 | Held. One customer left a purchase and paid another amount, which is a new order. |
+
+Directed scripts broke two promises: that a late sale is marked ([3840](bugs/bug-3840-old-barrier-block-hides-a-late-sale.md)), and that a member in reach gets its result ([3841](bugs/bug-3841-relayed-customer-on-broadcast-gets-no-result.md)).
+Stores of 0.5.0 and 0.4.1 kept their history and final balances.
+
+The unchecked promises need a browser, an embedding program, a dishonest build, a cluster or an idle machine. Another model had checked the library's at b540109c, and found bugs 3643 to 3646.
+Nobody checked from outside those that need forged protocol messages.

@@ -1,6 +1,6 @@
 # Bug 3861 (open): payments stay pending in a dissolved kitty that every member has deleted
 
-- **Found by** the device simulation, on seed 550015108.
+- **Found by** the device simulation, on seed 550015108. Seed 550003123 has the same symptom after one member's deletion.
 - **Symptom.** A device shows `Dissolved` with missing entries. Its two payments wait for `own_history` until the run ends, and its debts stay provisional. The `convergence` and `debts` oracles fail.
 - **Sequence.** Both members delete the dissolved kitty, and join it again with old invites. One submits the payments before it learns of the dissolution. No money moves.
 - **Cause.** Untraced beyond the sequence. Both devices lack entries after the deletions, so it resembles [bug 433](bug-433-requests-wait-without-notice.md):

@@ -152,3 +152,9 @@ fn submissions_end_in_a_dissolved_kitty_whose_entries_every_member_has_deleted()
 fn restored_voter_leaves_catching_up_after_every_other_store_is_lost() {
     assert_seed_passes(550_005_142, 3862, "convergence", "transient phase: CatchingUp");
 }
+
+#[test]
+#[should_panic(expected = "bug 3863")]
+fn debts_list_a_withdrawn_request_after_its_author_has_joined_again() {
+    assert_seed_passes(550_008_761, 3863, "debts", "it no longer lists \"id1\"");
+}
